@@ -42,6 +42,8 @@ var (
 	ErrTimeout = view.ErrTimeout
 	// ErrGone means that the operator has given up the contents at the source.
 	ErrGone = view.ErrGone
+	// ErrWrong means that an audit has found the snapshot to lack a change. Only a source with the command driver can cause it.
+	ErrWrong = lease.ErrWrong
 	// ErrTooOld means that Open could give only a snapshot older than Options.MaxAge.
 	ErrTooOld = lease.ErrTooOld
 )
@@ -147,12 +149,12 @@ func Open(ctx context.Context, configPath string, options Options) (*FS, error) 
 }
 
 // Close ends every waiting call, and ends the pin unless it has a name. If the destination
-// doesn't answer within seconds, that goes on in the background.
+// doesn't answer within seconds, that goes on in the background. It returns ErrWrong if f may have shown wrong files.
 func (f *FS) Close() (err error) {
 	f.closed.Do(func() {
 		f.cancel(fs.ErrClosed)
 		f.view.Close()
-		err = f.lease.Release(context.Background())
+		err = errors.Join(f.lease.Release(context.Background()), f.lease.Misled())
 		f.leases.Finish(f.site.Close)
 	})
 	return err

@@ -56,6 +56,7 @@ status 1.`,
 	flags.Var(&options.Lab.StoreCapacity, "store-capacity", "of each store (default: 30 GB in all, or half of the free disk)")
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` in which to make the lab (default: the temporary one)")
 	flags.StringVar(&options.Btrfs, "btrfs", "", "write the tree to a new subvolume in this `directory`, and use that as the source")
+	flags.StringVar(&options.SnapshotsBy, "snapshots-by", "", "with --btrfs, use the command driver and this `program`, whose first arguments are the subvolume and a folder")
 	flags.StringVar(&options.ZFS, "zfs", "", "write the tree to a new child of this `dataset`, and use that as the source")
 	flags.BoolVar(&options.Guarded, "guarded", false, "put the tree below a directory that only one group may enter")
 	flags.StringVar(&options.Cluster, "cluster", "", "use the running lab in this `directory`, with its files, seed and diff")
@@ -71,6 +72,9 @@ status 1.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !flags.Changed("seed") {
 			options.Plan.Seed = uint64(rand.Uint32())
+		}
+		if options.SnapshotsBy != "" && options.Btrfs == "" {
+			return errors.New("--snapshots-by needs --btrfs")
 		}
 		setDiff()
 		if !flags.Changed("stores") {

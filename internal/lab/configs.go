@@ -54,7 +54,7 @@ func (c *Cluster) writeConfigs() error {
 	site := &config.Destination{Source: c.address(linkPort), Copies: o.Copies, LookAhead: o.LookAhead, PinLifetime: o.PinLifetime, MaxPins: o.MaxPins}
 	configs := map[string]*config.Config{Source: {Source: &config.Source{
 		Listen: c.address(sourcePort), Dir: c.Data(Source), Interval: o.Interval, FreshInterval: o.FreshInterval, HoldBudget: o.HoldBudget,
-		Btrfs: o.Btrfs, ZFS: o.ZFS, Directory: o.Directory, Synthetic: o.Synthetic,
+		Btrfs: o.Btrfs, ZFS: o.ZFS, Directory: o.Directory, Command: o.Command, Synthetic: o.Synthetic,
 	}}}
 	if err := c.giveShelter(configs[Source].Source); err != nil {
 		return err

@@ -36,12 +36,13 @@ const (
 // Reader is the kind of the source's further machines.
 const Reader = "reader"
 
-// Options describe a lab. Exactly one of Btrfs, ZFS, Directory and Synthetic is set.
+// Options describe a lab. Exactly one of Btrfs, ZFS, Directory, Command and Synthetic is set.
 // RTT and Rate have no defaults; other zero values mean the product's own.
 type Options struct {
 	Btrfs     *config.Btrfs
 	ZFS       *config.ZFS
 	Directory *config.Directory
+	Command   *config.Command `json:",omitempty"`
 	Synthetic *config.Synthetic
 
 	RTT  config.Duration
@@ -149,7 +150,7 @@ func Create(dir string, options Options) (*Cluster, error) {
 	if !slices.Contains([]int{1, 3, 5}, options.Catalogs) || options.Mirrors < 0 || options.Stores < 0 || options.Workers < 0 {
 		return nil, errors.New("a lab has 1, 3 or 5 catalog nodes, at least one store, and any number of mirrors and workers; check those flags")
 	}
-	if options.Readers < 0 || options.Readers > maxReaders || options.Readers > 0 && (options.Btrfs != nil || options.ZFS != nil) {
+	if options.Readers < 0 || options.Readers > maxReaders || options.Readers > 0 && (options.Btrfs != nil || options.ZFS != nil || options.Command != nil) {
 		return nil, fmt.Errorf("a lab has up to %d readers, and only with a directory or synthetic source; check --readers", maxReaders)
 	}
 	if options.DiskCache != 0 && options.DiskCache < config.MinCapacity {

@@ -24,6 +24,7 @@ import (
 	"farsnap/internal/source"
 	"farsnap/internal/source/driver"
 	"farsnap/internal/source/driver/btrfs"
+	"farsnap/internal/source/driver/command"
 	"farsnap/internal/source/driver/directory"
 	"farsnap/internal/source/driver/zfs"
 	"farsnap/internal/worker/agent"
@@ -240,9 +241,28 @@ func (c *Cluster) removeShelter() error {
 	return directory.RemoveShelter(cfg.Source.Directory.Follow, deployment)
 }
 
+// releaseByCommand finds only the lab's own snapshots, since their names have its deployment.
+func (c *Cluster) releaseByCommand() error {
+	cfg, err := config.Load(c.Config(Source))
+	if err != nil {
+		return err
+	}
+	deployment, err := driver.DeploymentOf(cfg.TLS)
+	if err != nil {
+		return err
+	}
+	d, err := command.Open(*c.Options.Command, filepath.Join(c.Data(Source), "driver"), deployment, "")
+	if err != nil {
+		return err
+	}
+	return d.ReleaseAll(context.Background())
+}
+
 func (c *Cluster) releaseHolds() error {
 	if c.Options.Directory != nil {
 		return c.removeShelter()
+	} else if c.Options.Command != nil {
+		return c.releaseByCommand()
 	}
 	// The catalog is made after the driver has opened.
 	if _, err := os.Stat(filepath.Join(c.Data(Source), "catalog")); err != nil || c.Options.Btrfs == nil && c.Options.ZFS == nil {

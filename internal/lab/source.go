@@ -50,7 +50,7 @@ func (o *Options) SetSource(text string, seed uint64) (err error) {
 
 // giveShelter gives the source a second place in the lab, unless it is sure to have one beside its holds.
 func (c *Cluster) giveShelter(cfg *config.Source) error {
-	if _, err := shelter.Find(context.Background(), cfg, ""); err == nil && c.Options.Readers == 0 {
+	if _, err := shelter.Find(context.Background(), cfg, ""); err == nil && c.Options.Readers == 0 && cfg.Command == nil {
 		return nil
 	}
 	cfg.CatalogCopy = c.Data("catalog-copy")

@@ -39,7 +39,7 @@ func (s *daemon) retentionLocked() retain.State {
 	return retain.State{
 		Held: s.held, History: s.history, Listed: s.files.Holds().Snapshots, Ledger: s.ledger,
 		Doubted: s.doubted, Restored: s.restoredLocked(), Folding: s.loop.folding, Audited: s.audited, Unsure: s.unsure, UnknownHolds: s.unknownHolds, Afresh: s.loop.afresh > 0,
-		Backup: s.backup.Snapshots, AwaitsBackup: s.awaitsBackupLocked(), Costs: s.space.Last.Snapshots,
+		Backup: s.backup.Snapshots, AwaitsBackup: s.awaitsBackupLocked(), Costs: s.space.Last.Snapshots, Suspects: s.audits.Suspects,
 	}
 }
 

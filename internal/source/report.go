@@ -106,6 +106,7 @@ func (s *daemon) report() *pb.SourceReport {
 		Link: link, Notes: append(notes, s.publisher.Notes()...), Problems: s.problemsLocked(), Holds: s.retentionLocked().Holds(), TreePath: []byte(TreePath(s.cfg)),
 		PausedUnix:    s.pause.sinceUnix.Load(),
 		CatalogCopied: s.catalogCopiedLocked(),
+		Audits:        s.audits.driver != nil, Omissions: s.audits.Omissions,
 	}
 	for _, name := range s.knownNamesLocked() {
 		d := s.ledger.Destinations[name]
@@ -127,6 +128,8 @@ func TreePath(cfg *config.Source) string {
 	switch {
 	case cfg.Btrfs != nil:
 		return cfg.Btrfs.Subvolume
+	case cfg.Command != nil:
+		return cfg.Command.Tree
 	case cfg.Directory != nil:
 		live, _ := driver.LiveTree(cfg.Directory.Follow)
 		return live
@@ -154,6 +157,7 @@ func (s *daemon) problemsLocked() []*pb.Problem {
 	problems = append(problems, s.unseenProblemsLocked()...)
 	problems = append(problems, s.budgetLocked().ExpiryProblems()...)
 	problems = append(problems, s.growth.Problems("the source", "source.dir")...)
+	problems = append(problems, s.auditProblemsLocked()...)
 	problems = append(problems, s.pauseProblemsLocked()...)
 	problems = append(problems, s.behindProblemsLocked()...)
 	add := func(remedy, format string, args ...any) {

@@ -221,6 +221,8 @@ func (s *daemon) takeAndFold(ctx context.Context) error {
 
 // add puts a held snapshot in the catalog.
 func (s *daemon) add(ctx context.Context, next publish.Next) error {
+	s.mending.Lock()
+	defer s.mending.Unlock()
 	s.mu.Lock()
 	base := s.history.Before(next.Number)
 	mustScan, ordered := s.loop.mustScan, s.loop.mustScan
@@ -240,7 +242,7 @@ func (s *daemon) add(ctx context.Context, next publish.Next) error {
 		s.setActivity(folding)
 		err := s.files.Holds().Doubts[older.UUID]
 		if !errors.Is(err, driver.ErrForgotten) { // The driver would take that one for released.
-			err = s.publisher.Diff(ctx, older, next)
+			err = s.diff(ctx, older, base, next)
 		}
 		if mustScan = errors.Is(err, driver.ErrNoDiff); err == nil || !mustScan && !driver.IsGone(err) && !s.longUnseen(older.UUID) {
 			return err
@@ -255,7 +257,10 @@ func (s *daemon) add(ctx context.Context, next publish.Next) error {
 	s.setActivity(scanning)
 	err := s.publisher.Scan(ctx, next)
 	if err == nil && next.Number == s.catalog.Newest().Number {
-		s.mu.Update(func() { s.setMustScanLocked(false) })
+		s.mu.Update(func() {
+			s.setMustScanLocked(false)
+			s.noteMendedLocked(next.Number, true)
+		})
 	}
 	return err
 }

@@ -63,6 +63,8 @@ type daemon struct {
 	// holding serialises the driver's Take, Held and Release with the updates to
 	// held. It comes before mu.
 	holding sync.Mutex
+	// mending keeps an audit's verdicts apart from the folds, so that each later snapshot mends what it has found. It comes before mu.
+	mending sync.Mutex
 	// rolling serialises the writes of the roll. It comes after mu, and changing roll or marks takes both.
 	rolling sync.Mutex
 	// finding serialises the looks for missed holds, and guards foundUnlisted. It comes before holding.
@@ -95,11 +97,12 @@ type daemon struct {
 	doubted      map[uuid.UUID]bool // held until every destination gives its word
 	unknownHolds bool               // as of refreshLocked, a hold in doubt is unknown to the catalog
 	unsure       bool               // unsureLocked, as of then
-	audited      uuid.UUID          // held while `farsnap verify` lists it
+	audited      uuid.UUID          // held while an audit lists it
 	noted        uuid.UUID          // the last offer that the driver was told of
 	contacts     map[string]*contact
 	loop         loopState
 	fresh        fresh.Rounds
+	audits       auditState
 	space        retain.Meter
 	backup       catalogcopy.Copy
 	restore      restoreState
@@ -146,6 +149,9 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	s.publisher = publish.New(s.cfg, s.driver, s.catalog)
 	s.driver.UseCatalog(s.publisher.Listing)
 	s.driver.UseGuard(s.floor)
+	if err := s.openAudits(); err != nil {
+		return err
+	}
 	s.dropSpare() // A crash may have left one.
 	defer s.dropSpare()
 	if err := s.pause.load(s.cfg.Dir); err != nil {
@@ -235,6 +241,7 @@ func (s *daemon) serve(ctx context.Context, listener net.Listener, registerMachi
 	tasks.Go(func() { s.link.Run(ctx) })
 	tasks.Go(func() { s.snapshotLoop(ctx) })
 	tasks.Go(func() { s.retentionLoop(ctx) })
+	tasks.Go(func() { s.auditLoop(ctx) })
 	tasks.Go(func() { s.watchLoop(ctx) })
 	tasks.Go(func() { s.publisher.WatchMounts(ctx) })
 	tasks.Go(func() { s.backupLoop(ctx) })

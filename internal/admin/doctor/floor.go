@@ -32,6 +32,7 @@ func sizeOf(ctx context.Context, s *config.Source) int64 {
 		size, _ := zfs.Size(ctx, *s.ZFS)
 		return size
 	case s.Btrfs != nil && unix.Statfs(s.Btrfs.Subvolume, &disk) == nil,
+		s.Command != nil && unix.Statfs(s.Command.Tree, &disk) == nil,
 		// A read-only one may be an image, whose size says nothing.
 		s.Directory != nil && unix.Statfs(directory.NewestMatch(s.Directory.Follow), &disk) == nil && disk.Flags&unix.ST_RDONLY == 0:
 		return driver.SpaceIn(&disk).Total

@@ -40,12 +40,13 @@ type Options struct {
 
 	// Cluster is the directory of a running lab with a synthetic source, whose files,
 	// seed and diff then replace the plan's. Without one, the rest describes a new lab.
-	Cluster string
-	Lab     lab.Options
-	Dir     string // in which to make the lab's directory; "": the system's temporary one
-	Btrfs   string // a directory on btrfs in which to write the source's tree
-	ZFS     string // or a dataset
-	Guarded bool   // a synthetic tree lies below a closed directory
+	Cluster     string
+	Lab         lab.Options
+	Dir         string // in which to make the lab's directory; "": the system's temporary one
+	Btrfs       string // a directory on btrfs in which to write the source's tree
+	ZFS         string // or a dataset
+	SnapshotsBy string // the command driver's program, which takes the subvolume and a folder; "": the btrfs driver
+	Guarded     bool   // a synthetic tree lies below a closed directory
 
 	Progress io.Writer
 }

@@ -129,6 +129,8 @@ func (r *run) measure(ctx context.Context, before counts, used Usages) error {
 		out.Source = "btrfs"
 	} else if r.Lab.ZFS != nil {
 		out.Source = "zfs"
+	} else if r.Lab.Command != nil {
+		out.Source = "command"
 	}
 	out.Views = r.Jobs
 	used.AddTo(out.Usage)

@@ -173,7 +173,13 @@ func (r *run) makeSubvolume(ctx context.Context) error {
 		return fmt.Errorf("make a subvolume in %s: %w %s; --btrfs needs btrfs-progs and a directory on btrfs", r.Btrfs, err, bytes.TrimSpace(out))
 	}
 	r.live = r.Lab.Btrfs.Subvolume
-	return nil
+	if r.SnapshotsBy == "" {
+		return nil
+	}
+	folder := r.Lab.Btrfs.Snapshots
+	program, err := filepath.Abs(r.SnapshotsBy)
+	r.Lab.Btrfs, r.Lab.Command = nil, &config.Command{Tree: r.live, Program: []string{program, r.live, folder}}
+	return errors.Join(err, os.Mkdir(folder, 0o700))
 }
 
 func (r *run) makeDataset(context.Context) error {

@@ -80,7 +80,7 @@ func (s service) Pin(ctx context.Context, request *pb.PinRequest) (*pb.PinReply,
 	} else if reshared {
 		logPin(ctx, "a pin's sharing was changed", pin, request.Owner)
 	}
-	return &pb.PinReply{Pin: pin, Created: created, HeadsWays: ways, Source: s.n.source.Load()}, nil
+	return &pb.PinReply{Pin: pin, Created: created, HeadsWays: ways, Source: s.n.source.Load().For(pin)}, nil
 }
 
 // findPin returns the live pin that a request repeats or joins, or nil if it may

@@ -15,7 +15,7 @@ func (s service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Renew
 	if err := inBatches(ctx, s.n, request.Shown, s.n.renewAgain); err != nil { // first, since a worker's call lets pins lapse
 		return nil, err
 	}
-	reply := &pb.RenewReply{Source: s.n.source.Load()}
+	reply := &pb.RenewReply{Source: s.n.source.Load().For(request.Pins...)}
 	for pins, first := request.Pins, true; first || len(pins) > 0; first = false {
 		some := pins[:min(batch, len(pins))]
 		pins = pins[len(some):]

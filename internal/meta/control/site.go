@@ -133,6 +133,7 @@ func (n *Node) followSite(ctx context.Context) {
 			return nil
 		}) == nil {
 			n.site.set(site, speaks, waiting)
+			news.LastFound = n.source.Load().GetLastFound()
 			n.news.set(news)
 			n.witnesses.Store(&voters)
 			pause(ctx, nil, followInterval)

@@ -43,22 +43,23 @@ const (
 // Replica is one catalog node's part in replication.
 type Replica struct {
 	pb.UnimplementedReplicaServer
-	cfg      *config.Config
-	id       *wire.Identity
-	catalog  *catalog.Catalog
-	control  *control.Node // nil on a mirror, as stores and source are
-	mirrored *site.Site    // on a mirror only
-	site     *site.Site    // on a voter only
-	files    *timedfs.FS   // the catalog's
-	stores   evacuate.Stores
-	auditing sync.Mutex
-	receiver *transfer.Receiver
-	source   *remote
-	finder   *sources.Finder
-	treePath treePath
-	echoes   echoes
-	fresh    freshCalls
-	growth   forecast.Watch
+	cfg       *config.Config
+	id        *wire.Identity
+	catalog   *catalog.Catalog
+	control   *control.Node // nil on a mirror, as stores and source are
+	mirrored  *site.Site    // on a mirror only
+	site      *site.Site    // on a voter only
+	files     *timedfs.FS   // the catalog's
+	stores    evacuate.Stores
+	auditing  sync.Mutex
+	receiver  *transfer.Receiver
+	source    *remote
+	finder    *sources.Finder
+	treePath  treePath
+	omissions omissions
+	echoes    echoes
+	fresh     freshCalls
+	growth    forecast.Watch
 	// Neighbours repeat each other's failures, but each finds the link's for itself.
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, readerFailure, stuck trouble.Log
@@ -154,6 +155,11 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)
 	node.KnowSlowDisks(r.slowDisks)
+	if err := r.omissions.open(cfg.Node.Dir); err != nil {
+		return r, err
+	} else if known := r.omissions.all(); len(known) > 0 { // The first call to the source may take long to fail.
+		node.NoteSource(&pb.SourceNews{Audits: true, Omissions: known, LastFound: pb.LastFound(known)})
+	}
 	return r, r.treePath.open(cfg.Node.Dir)
 }
 
@@ -182,7 +188,7 @@ func (r *Replica) Run(ctx context.Context) {
 		return
 	}
 	defer r.source.close()
-	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.watchSyncs, r.giveWay, r.tryStalled, r.freshen,
+	together(ctx, r.watchState, r.watchMembers, r.watchSource, r.watchMachines, r.treePath.keep, r.omissions.keep, r.follow, r.reclaim, r.watchNodes, r.watchDisk, r.watchSyncs, r.giveWay, r.tryStalled, r.freshen,
 		func(ctx context.Context) { r.control.Lead(ctx, r.lead) }, func(ctx context.Context) { r.control.Lead(ctx, r.tellWays) })
 }
 

@@ -114,7 +114,11 @@ func (r *Replica) watchSource(ctx context.Context) {
 		ownNewest.Set(float64(r.history.Newest().Number))
 		lagSeconds.Set(r.lagLocked().Seconds())
 		if r.mirrored == nil {
-			r.control.NoteSource(&pb.SourceNews{Newest: r.report.GetNewest(), Unreachable: err != nil, ServesReads: servesReads, Paused: r.report.GetPausedUnix() != 0})
+			wrong := r.omissions.all()
+			r.control.NoteSource(&pb.SourceNews{
+				Newest: r.report.GetNewest(), Unreachable: err != nil, ServesReads: servesReads, Paused: r.report.GetPausedUnix() != 0,
+				Audits: r.report.GetAudits(), Omissions: wrong, LastFound: pb.LastFound(wrong),
+			})
 		}
 		r.mu.Unlock()
 	}
@@ -130,6 +134,7 @@ func (r *Replica) askForReport(ctx context.Context) (*pb.SourceReport, error) {
 	if err == nil && asked.After(r.report.asked) {
 		r.report = sourceReport{report, asked}
 		r.treePath.note(report.TreePath)
+		r.omissions.note(report.Omissions, r.history)
 	}
 	return report, err
 }

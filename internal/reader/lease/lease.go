@@ -183,6 +183,7 @@ func (m *Manager) Acquire(ctx context.Context, r Request) (*Lease, error) {
 	l := m.begin(reply.Pin, r.Name == "")
 	l.made, l.behind = reply.Pin.Id == request.Id, behind(reply, time.Now())
 	l.ways = tree.DecodeWays(reply.HeadsWays)
+	l.beginLooks(reply.Source)
 	number := reply.Pin.Snapshot.GetNumber()
 	if l.made && like == "" && number < floor {
 		err = fmt.Errorf("the destination offered snapshot %d after this worker has shown %d; let it catch up, and try again", number, floor)
@@ -213,7 +214,7 @@ func (m *Manager) Resume(pin *pb.Pin) *Lease {
 }
 
 func (m *Manager) begin(pin *pb.Pin, ends bool) *Lease {
-	l := &Lease{manager: m, pin: pin, ends: ends}
+	l := &Lease{manager: m, pin: pin, ends: ends, moreWrong: make(chan struct{}, 1)}
 	l.live, l.end = context.WithCancel(context.Background())
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -239,7 +240,7 @@ func (m *Manager) renewAll() {
 	}
 }
 
-// awaitRenewal returns after the interval, at a new epoch, or soon while calls are slow.
+// awaitRenewal returns after the interval, at a new epoch, or soon while calls are slow or an audit has news.
 // The interval varies, so that workers which started together drift apart.
 func (m *Manager) awaitRenewal(current *pb.Site) {
 	interval := renewInterval
@@ -251,7 +252,7 @@ func (m *Manager) awaitRenewal(current *pb.Site) {
 	go func() {
 		defer cancel()
 		monitor.Sleep(ctx, m.site.Stretch(slowInterval))
-		m.mu.Await(ctx, func() bool { return len(m.slow) > 0 })
+		m.mu.Await(ctx, func() bool { return len(m.slow) > 0 || m.mayBeWrongLocked() })
 	}()
 	for site := current; site != nil && site.Epoch == current.Epoch; {
 		site, _ = m.site.Next(ctx, site.Revision) // It is nil once ctx has ended.
@@ -279,6 +280,7 @@ func (m *Manager) renew(ctx context.Context, tellMark bool) error {
 	defer m.mu.Unlock()
 	m.source = reply.GetSource()
 	for l := range m.leases {
+		l.hearRenewed(m.source.GetOmissions())
 		if slices.Contains(reply.GetEnded(), l.pin.Id) {
 			l.end()
 			delete(m.leases, l)
@@ -318,6 +320,10 @@ type Lease struct {
 	live    context.Context
 	end     context.CancelFunc
 	asked   atomic.Pointer[time.Time] // by Over
+
+	looks     looks
+	wrong     atomic.Pointer[Wrong]
+	moreWrong chan struct{}
 }
 
 // Pin returns the pin, which the caller must not change.
@@ -330,7 +336,13 @@ func (l *Lease) HeadsWays() tree.Ways { return l.ways }
 func (l *Lease) Made() bool { return l.made }
 
 // Another returns a further lease of the pin. Its release ends no pin.
-func (l *Lease) Another() *Lease { return l.manager.begin(l.pin, false) }
+func (l *Lease) Another() *Lease {
+	other := l.manager.begin(l.pin, false)
+	if w := l.Wrong(); w != nil {
+		other.RecallWrong(w.Omission)
+	}
+	return other
+}
 
 // Ended is closed once the destination has said that the pin is over.
 func (l *Lease) Ended() <-chan struct{} { return l.live.Done() }

@@ -23,6 +23,9 @@ func IsGap(err error) bool { return errors.Is(err, ErrCovered) || status.Code(er
 
 // Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
+	if v.lease.LookIn(dir).Name(dir, name) {
+		return tree.Entry{}, lease.ErrWrong
+	}
 	e, err := v.child(ctx, dir, name)
 	switch {
 	case ctx == Ahead:
@@ -135,16 +138,22 @@ func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryRe
 // offset, until it returns false. yield must copy an entry to keep it. An entry's name
 // shares memory with up to a page of others.
 func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
-	v.noteListing(dir, offset)
-	return v.readDir(ctx, dir, offset, tree.WithAttrs, yield)
+	return v.listForJob(ctx, dir, offset, tree.WithAttrs, yield)
 }
 
 // ReadNames is ReadDir for a caller that wants no attributes of regular files. Of
 // those it may rely only on the name, the inode number and the mode's type. Other
 // entries are whole. Offsets are the same as ReadDir's.
 func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
+	return v.listForJob(ctx, dir, offset, tree.NamesOnly, yield)
+}
+
+func (v *View) listForJob(ctx context.Context, dir tree.Ino, offset int64, detail tree.Detail, yield func(*tree.Entry) bool) error {
+	if v.lease.LookIn(dir).Listing(dir) {
+		return lease.ErrWrong
+	}
 	v.noteListing(dir, offset)
-	return v.readDir(ctx, dir, offset, tree.NamesOnly, yield)
+	return v.readDir(ctx, dir, offset, detail, yield)
 }
 
 func (v *View) readDir(ctx context.Context, dir tree.Ino, offset int64, detail tree.Detail, yield func(*tree.Entry) bool) error {

@@ -30,6 +30,8 @@ const (
 func (v *View) ReadAt(ctx context.Context, file *tree.Entry, p []byte, offset int64) (int, error) {
 	if offset < 0 || !file.IsRegular() {
 		return 0, fs.ErrInvalid
+	} else if v.lease.Wrong().File(file.Ino) {
+		return 0, lease.ErrWrong
 	}
 	var n int
 	err := v.relisted.try(file, func(file *tree.Entry) (err error) {

@@ -67,6 +67,8 @@ type Lease interface {
 	Ended() <-chan struct{}
 	Waiting(lease.Wait) (done func())
 	Over(context.Context) bool
+	Wrong() *lease.Wrong
+	LookIn(dir tree.Ino) *lease.Wrong
 }
 
 // Host holds what the views of one worker share.

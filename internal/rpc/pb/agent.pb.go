@@ -631,9 +631,10 @@ func (x *FailedReadRequest) GetOrIdle() bool {
 
 type FailedReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`  // for the user; empty if no read has failed
-	Gap           string                 `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`    // likewise, for the first error at a gap that another user may have made, which fails no job
-	Idle          bool                   `protobuf:"varint,3,opt,name=idle,proto3" json:"idle,omitempty"` // the shell's view is about to end for lack of use, and the caller should return it
+	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`       // for the user; empty if no read has failed
+	Gap           string                 `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`         // likewise, for the first error at a gap that another user may have made, which fails no job
+	Idle          bool                   `protobuf:"varint,3,opt,name=idle,proto3" json:"idle,omitempty"`      // the shell's view is about to end for lack of use, and the caller should return it
+	Misled        bool                   `protobuf:"varint,12,opt,name=misled,proto3" json:"misled,omitempty"` // `what` is no error that the job has had: it may have been shown a wrong file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +686,13 @@ func (x *FailedReadReply) GetGap() string {
 func (x *FailedReadReply) GetIdle() bool {
 	if x != nil {
 		return x.Idle
+	}
+	return false
+}
+
+func (x *FailedReadReply) GetMisled() bool {
+	if x != nil {
+		return x.Misled
 	}
 	return false
 }
@@ -1071,11 +1079,12 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x15\n" +
 	"\x06or_gap\x18\x03 \x01(\bR\x05orGap\x12\x14\n" +
 	"\x05noted\x18\x04 \x01(\bR\x05noted\x12\x17\n" +
-	"\aor_idle\x18\x05 \x01(\bR\x06orIdle\"K\n" +
+	"\aor_idle\x18\x05 \x01(\bR\x06orIdle\"c\n" +
 	"\x0fFailedReadReply\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x10\n" +
 	"\x03gap\x18\x02 \x01(\tR\x03gap\x12\x12\n" +
-	"\x04idle\x18\x03 \x01(\bR\x04idle\"\xca\x02\n" +
+	"\x04idle\x18\x03 \x01(\bR\x04idle\x12\x16\n" +
+	"\x06misled\x18\f \x01(\bR\x06misled\"\xca\x02\n" +
 	"\vAgentStatus\x12+\n" +
 	"\x05views\x18\x01 \x03(\v2\x15.farsnap.v4.AgentViewR\x05views\x12'\n" +
 	"\x04disk\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\x04disk\x12\x1b\n" +

@@ -915,6 +915,9 @@ type SourceNews struct {
 	Unreachable   bool                   `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Paused        bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	ServesReads   bool                   `protobuf:"varint,10,opt,name=serves_reads,json=servesReads,proto3" json:"serves_reads,omitempty"` // though it is unreachable, since only the machine that takes snapshots is
+	Audits        bool                   `protobuf:"varint,11,opt,name=audits,proto3" json:"audits,omitempty"`                              // its driver may leave out a change, so views remember where they have looked
+	Omissions     []*Omission            `protobuf:"bytes,12,rep,name=omissions,proto3" json:"omissions,omitempty"`                         // of the snapshots that the caller has asked about
+	LastFound     int64                  `protobuf:"varint,13,opt,name=last_found,json=lastFound,proto3" json:"last_found,omitempty"`       // the latest found_unix_nanos, of any snapshot's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +980,172 @@ func (x *SourceNews) GetServesReads() bool {
 	return false
 }
 
+func (x *SourceNews) GetAudits() bool {
+	if x != nil {
+		return x.Audits
+	}
+	return false
+}
+
+func (x *SourceNews) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+func (x *SourceNews) GetLastFound() int64 {
+	if x != nil {
+		return x.LastFound
+	}
+	return 0
+}
+
+// Omission is what an audit at the source has found some snapshots to have wrong.
+type Omission struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	First          uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"` // the snapshots' numbers
+	Last           uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Names          []*WrongName           `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	Whole          bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`                                           // the names are too many, or can't be told
+	FoundUnixNanos int64                  `protobuf:"varint,5,opt,name=found_unix_nanos,json=foundUnixNanos,proto3" json:"found_unix_nanos,omitempty"` // by the source's clock
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_farsnap_v4_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Omission) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Omission) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Omission) GetNames() []*WrongName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Omission) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Omission) GetFoundUnixNanos() int64 {
+	if x != nil {
+		return x.FoundUnixNanos
+	}
+	return 0
+}
+
+type WrongName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Parent        uint64                 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`     // as the snapshots have it, or 0 if they lack the name
+	Below         bool                   `protobuf:"varint,4,opt,name=below,proto3" json:"below,omitempty"` // it is a directory that stands for wrong names below it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongName) Reset() {
+	*x = WrongName{}
+	mi := &file_farsnap_v4_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongName) ProtoMessage() {}
+
+func (x *WrongName) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongName.ProtoReflect.Descriptor instead.
+func (*WrongName) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WrongName) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *WrongName) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *WrongName) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *WrongName) GetBelow() bool {
+	if x != nil {
+		return x.Below
+	}
+	return false
+}
+
 type WorkersReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workers       []*Worker              `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
@@ -986,7 +1155,7 @@ type WorkersReply struct {
 
 func (x *WorkersReply) Reset() {
 	*x = WorkersReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[8]
+	mi := &file_farsnap_v4_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1167,7 @@ func (x *WorkersReply) String() string {
 func (*WorkersReply) ProtoMessage() {}
 
 func (x *WorkersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[8]
+	mi := &file_farsnap_v4_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1180,7 @@ func (x *WorkersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkersReply.ProtoReflect.Descriptor instead.
 func (*WorkersReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkersReply) GetWorkers() []*Worker {
@@ -1037,7 +1206,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[9]
+	mi := &file_farsnap_v4_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1218,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[9]
+	mi := &file_farsnap_v4_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1231,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetHost() string {
@@ -1129,7 +1298,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[10]
+	mi := &file_farsnap_v4_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1310,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[10]
+	mi := &file_farsnap_v4_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1323,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewRequest) GetPins() []*Pin {
@@ -1195,7 +1364,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[11]
+	mi := &file_farsnap_v4_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1376,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[11]
+	mi := &file_farsnap_v4_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1389,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenewReply) GetEnded() []string {
@@ -1258,7 +1427,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[12]
+	mi := &file_farsnap_v4_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1439,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[12]
+	mi := &file_farsnap_v4_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1452,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{12}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnpinRequest) GetId() string {
@@ -1358,7 +1527,7 @@ type UnpinReply struct {
 
 func (x *UnpinReply) Reset() {
 	*x = UnpinReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[13]
+	mi := &file_farsnap_v4_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1539,7 @@ func (x *UnpinReply) String() string {
 func (*UnpinReply) ProtoMessage() {}
 
 func (x *UnpinReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[13]
+	mi := &file_farsnap_v4_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1552,7 @@ func (x *UnpinReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinReply.ProtoReflect.Descriptor instead.
 func (*UnpinReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{13}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnpinReply) GetSpared() []string {
@@ -1405,7 +1574,7 @@ type PinsRequest struct {
 
 func (x *PinsRequest) Reset() {
 	*x = PinsRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[14]
+	mi := &file_farsnap_v4_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1586,7 @@ func (x *PinsRequest) String() string {
 func (*PinsRequest) ProtoMessage() {}
 
 func (x *PinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[14]
+	mi := &file_farsnap_v4_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1599,7 @@ func (x *PinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsRequest.ProtoReflect.Descriptor instead.
 func (*PinsRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{14}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinsRequest) GetAfter() string {
@@ -1478,7 +1647,7 @@ type PinsReply struct {
 
 func (x *PinsReply) Reset() {
 	*x = PinsReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[15]
+	mi := &file_farsnap_v4_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1659,7 @@ func (x *PinsReply) String() string {
 func (*PinsReply) ProtoMessage() {}
 
 func (x *PinsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[15]
+	mi := &file_farsnap_v4_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1672,7 @@ func (x *PinsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsReply.ProtoReflect.Descriptor instead.
 func (*PinsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{15}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinsReply) GetPins() []*Pin {
@@ -1570,7 +1739,7 @@ type RangeClaim struct {
 
 func (x *RangeClaim) Reset() {
 	*x = RangeClaim{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[16]
+	mi := &file_farsnap_v4_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1751,7 @@ func (x *RangeClaim) String() string {
 func (*RangeClaim) ProtoMessage() {}
 
 func (x *RangeClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[16]
+	mi := &file_farsnap_v4_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1764,7 @@ func (x *RangeClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeClaim.ProtoReflect.Descriptor instead.
 func (*RangeClaim) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{16}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeClaim) GetUid() uint32 {
@@ -1649,7 +1818,7 @@ type ReliedRequest struct {
 
 func (x *ReliedRequest) Reset() {
 	*x = ReliedRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[17]
+	mi := &file_farsnap_v4_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1830,7 @@ func (x *ReliedRequest) String() string {
 func (*ReliedRequest) ProtoMessage() {}
 
 func (x *ReliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[17]
+	mi := &file_farsnap_v4_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1843,7 @@ func (x *ReliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReliedRequest.ProtoReflect.Descriptor instead.
 func (*ReliedRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{17}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReliedRequest) GetClaims() []*RangeClaim {
@@ -1695,7 +1864,7 @@ type ReliedReply struct {
 
 func (x *ReliedReply) Reset() {
 	*x = ReliedReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[18]
+	mi := &file_farsnap_v4_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1876,7 @@ func (x *ReliedReply) String() string {
 func (*ReliedReply) ProtoMessage() {}
 
 func (x *ReliedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[18]
+	mi := &file_farsnap_v4_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1889,7 @@ func (x *ReliedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReliedReply.ProtoReflect.Descriptor instead.
 func (*ReliedReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{18}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReliedReply) GetNewest() []uint64 {
@@ -1746,7 +1915,7 @@ type JobsReply struct {
 
 func (x *JobsReply) Reset() {
 	*x = JobsReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[19]
+	mi := &file_farsnap_v4_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1927,7 @@ func (x *JobsReply) String() string {
 func (*JobsReply) ProtoMessage() {}
 
 func (x *JobsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[19]
+	mi := &file_farsnap_v4_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1940,7 @@ func (x *JobsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsReply.ProtoReflect.Descriptor instead.
 func (*JobsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{19}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JobsReply) GetPinIds() map[string]string {
@@ -1790,7 +1959,7 @@ type UntieRequest struct {
 
 func (x *UntieRequest) Reset() {
 	*x = UntieRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[20]
+	mi := &file_farsnap_v4_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1971,7 @@ func (x *UntieRequest) String() string {
 func (*UntieRequest) ProtoMessage() {}
 
 func (x *UntieRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[20]
+	mi := &file_farsnap_v4_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1984,7 @@ func (x *UntieRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UntieRequest.ProtoReflect.Descriptor instead.
 func (*UntieRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{20}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UntieRequest) GetJobs() []string {
@@ -1834,7 +2003,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[21]
+	mi := &file_farsnap_v4_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2015,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[21]
+	mi := &file_farsnap_v4_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2028,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{21}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeadRequest) GetAtLeast() uint64 {
@@ -1878,7 +2047,7 @@ type HeadReply struct {
 
 func (x *HeadReply) Reset() {
 	*x = HeadReply{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[22]
+	mi := &file_farsnap_v4_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2059,7 @@ func (x *HeadReply) String() string {
 func (*HeadReply) ProtoMessage() {}
 
 func (x *HeadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[22]
+	mi := &file_farsnap_v4_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2072,7 @@ func (x *HeadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadReply.ProtoReflect.Descriptor instead.
 func (*HeadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{22}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeadReply) GetHead() *Snapshot {
@@ -1916,15 +2085,16 @@ func (x *HeadReply) GetHead() *Snapshot {
 // News is what every agent is told. It is apart from the Site, which is large and seldom changes.
 type News struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`      // the number that a new pin would get, or 0
-	Waiting       *Problem               `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"` // what new pins or new names wait for
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`                             // the number that a new pin would get, or 0
+	Waiting       *Problem               `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // what new pins or new names wait for
+	LastFound     int64                  `protobuf:"varint,12,opt,name=last_found,json=lastFound,proto3" json:"last_found,omitempty"` // as in SourceNews; an agent that hasn't heard so much renews its pins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *News) Reset() {
 	*x = News{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[23]
+	mi := &file_farsnap_v4_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2106,7 @@ func (x *News) String() string {
 func (*News) ProtoMessage() {}
 
 func (x *News) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[23]
+	mi := &file_farsnap_v4_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2119,7 @@ func (x *News) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use News.ProtoReflect.Descriptor instead.
 func (*News) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{23}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *News) GetHead() uint64 {
@@ -1964,6 +2134,13 @@ func (x *News) GetWaiting() *Problem {
 		return x.Waiting
 	}
 	return nil
+}
+
+func (x *News) GetLastFound() int64 {
+	if x != nil {
+		return x.LastFound
+	}
+	return 0
 }
 
 // Site is what every reader needs to know of the destination.
@@ -1991,7 +2168,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[24]
+	mi := &file_farsnap_v4_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2180,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[24]
+	mi := &file_farsnap_v4_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2193,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{24}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Site) GetRevision() int64 {
@@ -2135,7 +2312,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[25]
+	mi := &file_farsnap_v4_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2324,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[25]
+	mi := &file_farsnap_v4_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2337,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{25}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetSite() []byte {
@@ -2192,7 +2369,7 @@ type CatalogSet struct {
 
 func (x *CatalogSet) Reset() {
 	*x = CatalogSet{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[26]
+	mi := &file_farsnap_v4_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2381,7 @@ func (x *CatalogSet) String() string {
 func (*CatalogSet) ProtoMessage() {}
 
 func (x *CatalogSet) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[26]
+	mi := &file_farsnap_v4_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2394,7 @@ func (x *CatalogSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogSet.ProtoReflect.Descriptor instead.
 func (*CatalogSet) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{26}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogSet) GetAddresses() []string {
@@ -2273,7 +2450,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[27]
+	mi := &file_farsnap_v4_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2462,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[27]
+	mi := &file_farsnap_v4_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2475,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{27}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Member) GetName() string {
@@ -2376,7 +2553,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[28]
+	mi := &file_farsnap_v4_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2565,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[28]
+	mi := &file_farsnap_v4_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2578,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{28}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetireRequest) GetName() string {
@@ -2430,7 +2607,7 @@ type DismissRequest struct {
 
 func (x *DismissRequest) Reset() {
 	*x = DismissRequest{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[29]
+	mi := &file_farsnap_v4_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2619,7 @@ func (x *DismissRequest) String() string {
 func (*DismissRequest) ProtoMessage() {}
 
 func (x *DismissRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[29]
+	mi := &file_farsnap_v4_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2632,7 @@ func (x *DismissRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
 func (*DismissRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{29}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DismissRequest) GetSnapshot() uint64 {
@@ -2502,7 +2679,7 @@ type ControlReport struct {
 
 func (x *ControlReport) Reset() {
 	*x = ControlReport{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[30]
+	mi := &file_farsnap_v4_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2691,7 @@ func (x *ControlReport) String() string {
 func (*ControlReport) ProtoMessage() {}
 
 func (x *ControlReport) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[30]
+	mi := &file_farsnap_v4_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2704,7 @@ func (x *ControlReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlReport.ProtoReflect.Descriptor instead.
 func (*ControlReport) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{30}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControlReport) GetLeader() string {
@@ -2590,7 +2767,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[31]
+	mi := &file_farsnap_v4_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2779,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[31]
+	mi := &file_farsnap_v4_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2792,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{31}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CatalogHealth) GetName() string {
@@ -2651,7 +2828,7 @@ type NamedPin struct {
 
 func (x *NamedPin) Reset() {
 	*x = NamedPin{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[32]
+	mi := &file_farsnap_v4_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2840,7 @@ func (x *NamedPin) String() string {
 func (*NamedPin) ProtoMessage() {}
 
 func (x *NamedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[32]
+	mi := &file_farsnap_v4_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2853,7 @@ func (x *NamedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedPin.ProtoReflect.Descriptor instead.
 func (*NamedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{32}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NamedPin) GetId() string {
@@ -2711,7 +2888,7 @@ type SpentNames struct {
 
 func (x *SpentNames) Reset() {
 	*x = SpentNames{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[33]
+	mi := &file_farsnap_v4_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2900,7 @@ func (x *SpentNames) String() string {
 func (*SpentNames) ProtoMessage() {}
 
 func (x *SpentNames) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[33]
+	mi := &file_farsnap_v4_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2913,7 @@ func (x *SpentNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpentNames.ProtoReflect.Descriptor instead.
 func (*SpentNames) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{33}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SpentNames) GetHashes() []uint64 {
@@ -2767,7 +2944,7 @@ type EndedPin struct {
 
 func (x *EndedPin) Reset() {
 	*x = EndedPin{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[34]
+	mi := &file_farsnap_v4_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2956,7 @@ func (x *EndedPin) String() string {
 func (*EndedPin) ProtoMessage() {}
 
 func (x *EndedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[34]
+	mi := &file_farsnap_v4_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2969,7 @@ func (x *EndedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPin.ProtoReflect.Descriptor instead.
 func (*EndedPin) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{34}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EndedPin) GetName() string {
@@ -2844,7 +3021,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[35]
+	mi := &file_farsnap_v4_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +3033,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[35]
+	mi := &file_farsnap_v4_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3046,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{35}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Restore) GetSeen() uint64 {
@@ -2922,7 +3099,7 @@ type Amnesia struct {
 
 func (x *Amnesia) Reset() {
 	*x = Amnesia{}
-	mi := &file_farsnap_v4_control_proto_msgTypes[36]
+	mi := &file_farsnap_v4_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3111,7 @@ func (x *Amnesia) String() string {
 func (*Amnesia) ProtoMessage() {}
 
 func (x *Amnesia) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_control_proto_msgTypes[36]
+	mi := &file_farsnap_v4_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3124,7 @@ func (x *Amnesia) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amnesia.ProtoReflect.Descriptor instead.
 func (*Amnesia) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{36}
+	return file_farsnap_v4_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Amnesia) GetEpoch() int64 {
@@ -3074,14 +3251,29 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
 	"\n" +
 	"heads_ways\x18\x03 \x01(\fR\theadsWays\x12.\n" +
-	"\x06source\x182 \x01(\v2\x16.farsnap.v4.SourceNewsR\x06source\"\x97\x01\n" +
+	"\x06source\x182 \x01(\v2\x16.farsnap.v4.SourceNewsR\x06source\"\x82\x02\n" +
 	"\n" +
 	"SourceNews\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x06newest\x12 \n" +
 	"\vunreachable\x18\x02 \x01(\bR\vunreachable\x12\x16\n" +
 	"\x06paused\x18\x03 \x01(\bR\x06paused\x12!\n" +
 	"\fserves_reads\x18\n" +
-	" \x01(\bR\vservesReads\"<\n" +
+	" \x01(\bR\vservesReads\x12\x16\n" +
+	"\x06audits\x18\v \x01(\bR\x06audits\x122\n" +
+	"\tomissions\x18\f \x03(\v2\x14.farsnap.v4.OmissionR\tomissions\x12\x1d\n" +
+	"\n" +
+	"last_found\x18\r \x01(\x03R\tlastFound\"\xa1\x01\n" +
+	"\bOmission\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12+\n" +
+	"\x05names\x18\x03 \x03(\v2\x15.farsnap.v4.WrongNameR\x05names\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x12(\n" +
+	"\x10found_unix_nanos\x18\x05 \x01(\x03R\x0efoundUnixNanos\"_\n" +
+	"\tWrongName\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x10\n" +
+	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x14\n" +
+	"\x05below\x18\x04 \x01(\bR\x05below\"<\n" +
 	"\fWorkersReply\x12,\n" +
 	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v4.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +
@@ -3157,10 +3349,12 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\vHeadRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"5\n" +
 	"\tHeadReply\x12(\n" +
-	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\"I\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x04head\"h\n" +
 	"\x04News\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12-\n" +
-	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\awaiting\"\x96\x04\n" +
+	"\awaiting\x18\x02 \x01(\v2\x13.farsnap.v4.ProblemR\awaiting\x12\x1d\n" +
+	"\n" +
+	"last_found\x18\f \x01(\x03R\tlastFound\"\x96\x04\n" +
 	"\x04Site\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12.\n" +
 	"\bcatalogs\x18\x02 \x03(\v2\x12.farsnap.v4.MemberR\bcatalogs\x12,\n" +
@@ -3282,7 +3476,7 @@ func file_farsnap_v4_control_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v4_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_farsnap_v4_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_farsnap_v4_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_farsnap_v4_control_proto_goTypes = []any{
 	(Sharing)(0),           // 0: farsnap.v4.Sharing
 	(*Pin)(nil),            // 1: farsnap.v4.Pin
@@ -3293,43 +3487,45 @@ var file_farsnap_v4_control_proto_goTypes = []any{
 	(*NameState)(nil),      // 6: farsnap.v4.NameState
 	(*PinReply)(nil),       // 7: farsnap.v4.PinReply
 	(*SourceNews)(nil),     // 8: farsnap.v4.SourceNews
-	(*WorkersReply)(nil),   // 9: farsnap.v4.WorkersReply
-	(*Worker)(nil),         // 10: farsnap.v4.Worker
-	(*RenewRequest)(nil),   // 11: farsnap.v4.RenewRequest
-	(*RenewReply)(nil),     // 12: farsnap.v4.RenewReply
-	(*UnpinRequest)(nil),   // 13: farsnap.v4.UnpinRequest
-	(*UnpinReply)(nil),     // 14: farsnap.v4.UnpinReply
-	(*PinsRequest)(nil),    // 15: farsnap.v4.PinsRequest
-	(*PinsReply)(nil),      // 16: farsnap.v4.PinsReply
-	(*RangeClaim)(nil),     // 17: farsnap.v4.RangeClaim
-	(*ReliedRequest)(nil),  // 18: farsnap.v4.ReliedRequest
-	(*ReliedReply)(nil),    // 19: farsnap.v4.ReliedReply
-	(*JobsReply)(nil),      // 20: farsnap.v4.JobsReply
-	(*UntieRequest)(nil),   // 21: farsnap.v4.UntieRequest
-	(*HeadRequest)(nil),    // 22: farsnap.v4.HeadRequest
-	(*HeadReply)(nil),      // 23: farsnap.v4.HeadReply
-	(*News)(nil),           // 24: farsnap.v4.News
-	(*Site)(nil),           // 25: farsnap.v4.Site
-	(*Move)(nil),           // 26: farsnap.v4.Move
-	(*CatalogSet)(nil),     // 27: farsnap.v4.CatalogSet
-	(*Member)(nil),         // 28: farsnap.v4.Member
-	(*RetireRequest)(nil),  // 29: farsnap.v4.RetireRequest
-	(*DismissRequest)(nil), // 30: farsnap.v4.DismissRequest
-	(*ControlReport)(nil),  // 31: farsnap.v4.ControlReport
-	(*CatalogHealth)(nil),  // 32: farsnap.v4.CatalogHealth
-	(*NamedPin)(nil),       // 33: farsnap.v4.NamedPin
-	(*SpentNames)(nil),     // 34: farsnap.v4.SpentNames
-	(*EndedPin)(nil),       // 35: farsnap.v4.EndedPin
-	(*Restore)(nil),        // 36: farsnap.v4.Restore
-	(*Amnesia)(nil),        // 37: farsnap.v4.Amnesia
-	nil,                    // 38: farsnap.v4.UnpinRequest.UsesEntry
-	nil,                    // 39: farsnap.v4.JobsReply.PinIdsEntry
-	(*Snapshot)(nil),       // 40: farsnap.v4.Snapshot
-	(*Problem)(nil),        // 41: farsnap.v4.Problem
-	(*Empty)(nil),          // 42: farsnap.v4.Empty
+	(*Omission)(nil),       // 9: farsnap.v4.Omission
+	(*WrongName)(nil),      // 10: farsnap.v4.WrongName
+	(*WorkersReply)(nil),   // 11: farsnap.v4.WorkersReply
+	(*Worker)(nil),         // 12: farsnap.v4.Worker
+	(*RenewRequest)(nil),   // 13: farsnap.v4.RenewRequest
+	(*RenewReply)(nil),     // 14: farsnap.v4.RenewReply
+	(*UnpinRequest)(nil),   // 15: farsnap.v4.UnpinRequest
+	(*UnpinReply)(nil),     // 16: farsnap.v4.UnpinReply
+	(*PinsRequest)(nil),    // 17: farsnap.v4.PinsRequest
+	(*PinsReply)(nil),      // 18: farsnap.v4.PinsReply
+	(*RangeClaim)(nil),     // 19: farsnap.v4.RangeClaim
+	(*ReliedRequest)(nil),  // 20: farsnap.v4.ReliedRequest
+	(*ReliedReply)(nil),    // 21: farsnap.v4.ReliedReply
+	(*JobsReply)(nil),      // 22: farsnap.v4.JobsReply
+	(*UntieRequest)(nil),   // 23: farsnap.v4.UntieRequest
+	(*HeadRequest)(nil),    // 24: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),      // 25: farsnap.v4.HeadReply
+	(*News)(nil),           // 26: farsnap.v4.News
+	(*Site)(nil),           // 27: farsnap.v4.Site
+	(*Move)(nil),           // 28: farsnap.v4.Move
+	(*CatalogSet)(nil),     // 29: farsnap.v4.CatalogSet
+	(*Member)(nil),         // 30: farsnap.v4.Member
+	(*RetireRequest)(nil),  // 31: farsnap.v4.RetireRequest
+	(*DismissRequest)(nil), // 32: farsnap.v4.DismissRequest
+	(*ControlReport)(nil),  // 33: farsnap.v4.ControlReport
+	(*CatalogHealth)(nil),  // 34: farsnap.v4.CatalogHealth
+	(*NamedPin)(nil),       // 35: farsnap.v4.NamedPin
+	(*SpentNames)(nil),     // 36: farsnap.v4.SpentNames
+	(*EndedPin)(nil),       // 37: farsnap.v4.EndedPin
+	(*Restore)(nil),        // 38: farsnap.v4.Restore
+	(*Amnesia)(nil),        // 39: farsnap.v4.Amnesia
+	nil,                    // 40: farsnap.v4.UnpinRequest.UsesEntry
+	nil,                    // 41: farsnap.v4.JobsReply.PinIdsEntry
+	(*Snapshot)(nil),       // 42: farsnap.v4.Snapshot
+	(*Problem)(nil),        // 43: farsnap.v4.Problem
+	(*Empty)(nil),          // 44: farsnap.v4.Empty
 }
 var file_farsnap_v4_control_proto_depIdxs = []int32{
-	40, // 0: farsnap.v4.Pin.snapshot:type_name -> farsnap.v4.Snapshot
+	42, // 0: farsnap.v4.Pin.snapshot:type_name -> farsnap.v4.Snapshot
 	3,  // 1: farsnap.v4.Pin.owner:type_name -> farsnap.v4.Owner
 	2,  // 2: farsnap.v4.Pin.first_copies:type_name -> farsnap.v4.Moves
 	2,  // 3: farsnap.v4.Pin.abandoned:type_name -> farsnap.v4.Moves
@@ -3340,71 +3536,73 @@ var file_farsnap_v4_control_proto_depIdxs = []int32{
 	1,  // 8: farsnap.v4.PinRequest.shown:type_name -> farsnap.v4.Pin
 	1,  // 9: farsnap.v4.PinReply.pin:type_name -> farsnap.v4.Pin
 	8,  // 10: farsnap.v4.PinReply.source:type_name -> farsnap.v4.SourceNews
-	40, // 11: farsnap.v4.SourceNews.newest:type_name -> farsnap.v4.Snapshot
-	10, // 12: farsnap.v4.WorkersReply.workers:type_name -> farsnap.v4.Worker
-	1,  // 13: farsnap.v4.RenewRequest.pins:type_name -> farsnap.v4.Pin
-	1,  // 14: farsnap.v4.RenewRequest.shown:type_name -> farsnap.v4.Pin
-	8,  // 15: farsnap.v4.RenewReply.source:type_name -> farsnap.v4.SourceNews
-	3,  // 16: farsnap.v4.UnpinRequest.caller:type_name -> farsnap.v4.Owner
-	6,  // 17: farsnap.v4.UnpinRequest.seen:type_name -> farsnap.v4.NameState
-	38, // 18: farsnap.v4.UnpinRequest.uses:type_name -> farsnap.v4.UnpinRequest.UsesEntry
-	1,  // 19: farsnap.v4.PinsReply.pins:type_name -> farsnap.v4.Pin
-	40, // 20: farsnap.v4.PinsReply.head:type_name -> farsnap.v4.Snapshot
-	17, // 21: farsnap.v4.ReliedRequest.claims:type_name -> farsnap.v4.RangeClaim
-	39, // 22: farsnap.v4.JobsReply.pin_ids:type_name -> farsnap.v4.JobsReply.PinIdsEntry
-	40, // 23: farsnap.v4.HeadReply.head:type_name -> farsnap.v4.Snapshot
-	41, // 24: farsnap.v4.News.waiting:type_name -> farsnap.v4.Problem
-	28, // 25: farsnap.v4.Site.catalogs:type_name -> farsnap.v4.Member
-	28, // 26: farsnap.v4.Site.mirrors:type_name -> farsnap.v4.Member
-	28, // 27: farsnap.v4.Site.stores:type_name -> farsnap.v4.Member
-	26, // 28: farsnap.v4.Site.move:type_name -> farsnap.v4.Move
-	27, // 29: farsnap.v4.Move.to:type_name -> farsnap.v4.CatalogSet
-	27, // 30: farsnap.v4.CatalogSet.successor:type_name -> farsnap.v4.CatalogSet
-	32, // 31: farsnap.v4.ControlReport.catalogs:type_name -> farsnap.v4.CatalogHealth
-	40, // 32: farsnap.v4.ControlReport.head:type_name -> farsnap.v4.Snapshot
-	41, // 33: farsnap.v4.ControlReport.problems:type_name -> farsnap.v4.Problem
-	1,  // 34: farsnap.v4.NamedPin.lost:type_name -> farsnap.v4.Pin
-	4,  // 35: farsnap.v4.Control.Pin:input_type -> farsnap.v4.PinRequest
-	11, // 36: farsnap.v4.Control.Renew:input_type -> farsnap.v4.RenewRequest
-	13, // 37: farsnap.v4.Control.Unpin:input_type -> farsnap.v4.UnpinRequest
-	5,  // 38: farsnap.v4.Control.Find:input_type -> farsnap.v4.FindRequest
-	15, // 39: farsnap.v4.Control.Pins:input_type -> farsnap.v4.PinsRequest
-	18, // 40: farsnap.v4.Control.Relied:input_type -> farsnap.v4.ReliedRequest
-	42, // 41: farsnap.v4.Control.Jobs:input_type -> farsnap.v4.Empty
-	21, // 42: farsnap.v4.Control.Untie:input_type -> farsnap.v4.UntieRequest
-	22, // 43: farsnap.v4.Control.Head:input_type -> farsnap.v4.HeadRequest
-	42, // 44: farsnap.v4.Control.WatchSite:input_type -> farsnap.v4.Empty
-	42, // 45: farsnap.v4.Control.WatchNews:input_type -> farsnap.v4.Empty
-	42, // 46: farsnap.v4.Control.ReadSite:input_type -> farsnap.v4.Empty
-	28, // 47: farsnap.v4.Control.Enrol:input_type -> farsnap.v4.Member
-	28, // 48: farsnap.v4.Control.EnrolMirror:input_type -> farsnap.v4.Member
-	29, // 49: farsnap.v4.Control.Retire:input_type -> farsnap.v4.RetireRequest
-	30, // 50: farsnap.v4.Control.Dismiss:input_type -> farsnap.v4.DismissRequest
-	26, // 51: farsnap.v4.Control.Moved:input_type -> farsnap.v4.Move
-	42, // 52: farsnap.v4.Control.Workers:input_type -> farsnap.v4.Empty
-	7,  // 53: farsnap.v4.Control.Pin:output_type -> farsnap.v4.PinReply
-	12, // 54: farsnap.v4.Control.Renew:output_type -> farsnap.v4.RenewReply
-	14, // 55: farsnap.v4.Control.Unpin:output_type -> farsnap.v4.UnpinReply
-	6,  // 56: farsnap.v4.Control.Find:output_type -> farsnap.v4.NameState
-	16, // 57: farsnap.v4.Control.Pins:output_type -> farsnap.v4.PinsReply
-	19, // 58: farsnap.v4.Control.Relied:output_type -> farsnap.v4.ReliedReply
-	20, // 59: farsnap.v4.Control.Jobs:output_type -> farsnap.v4.JobsReply
-	42, // 60: farsnap.v4.Control.Untie:output_type -> farsnap.v4.Empty
-	23, // 61: farsnap.v4.Control.Head:output_type -> farsnap.v4.HeadReply
-	25, // 62: farsnap.v4.Control.WatchSite:output_type -> farsnap.v4.Site
-	24, // 63: farsnap.v4.Control.WatchNews:output_type -> farsnap.v4.News
-	25, // 64: farsnap.v4.Control.ReadSite:output_type -> farsnap.v4.Site
-	25, // 65: farsnap.v4.Control.Enrol:output_type -> farsnap.v4.Site
-	42, // 66: farsnap.v4.Control.EnrolMirror:output_type -> farsnap.v4.Empty
-	42, // 67: farsnap.v4.Control.Retire:output_type -> farsnap.v4.Empty
-	42, // 68: farsnap.v4.Control.Dismiss:output_type -> farsnap.v4.Empty
-	42, // 69: farsnap.v4.Control.Moved:output_type -> farsnap.v4.Empty
-	9,  // 70: farsnap.v4.Control.Workers:output_type -> farsnap.v4.WorkersReply
-	53, // [53:71] is the sub-list for method output_type
-	35, // [35:53] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	42, // 11: farsnap.v4.SourceNews.newest:type_name -> farsnap.v4.Snapshot
+	9,  // 12: farsnap.v4.SourceNews.omissions:type_name -> farsnap.v4.Omission
+	10, // 13: farsnap.v4.Omission.names:type_name -> farsnap.v4.WrongName
+	12, // 14: farsnap.v4.WorkersReply.workers:type_name -> farsnap.v4.Worker
+	1,  // 15: farsnap.v4.RenewRequest.pins:type_name -> farsnap.v4.Pin
+	1,  // 16: farsnap.v4.RenewRequest.shown:type_name -> farsnap.v4.Pin
+	8,  // 17: farsnap.v4.RenewReply.source:type_name -> farsnap.v4.SourceNews
+	3,  // 18: farsnap.v4.UnpinRequest.caller:type_name -> farsnap.v4.Owner
+	6,  // 19: farsnap.v4.UnpinRequest.seen:type_name -> farsnap.v4.NameState
+	40, // 20: farsnap.v4.UnpinRequest.uses:type_name -> farsnap.v4.UnpinRequest.UsesEntry
+	1,  // 21: farsnap.v4.PinsReply.pins:type_name -> farsnap.v4.Pin
+	42, // 22: farsnap.v4.PinsReply.head:type_name -> farsnap.v4.Snapshot
+	19, // 23: farsnap.v4.ReliedRequest.claims:type_name -> farsnap.v4.RangeClaim
+	41, // 24: farsnap.v4.JobsReply.pin_ids:type_name -> farsnap.v4.JobsReply.PinIdsEntry
+	42, // 25: farsnap.v4.HeadReply.head:type_name -> farsnap.v4.Snapshot
+	43, // 26: farsnap.v4.News.waiting:type_name -> farsnap.v4.Problem
+	30, // 27: farsnap.v4.Site.catalogs:type_name -> farsnap.v4.Member
+	30, // 28: farsnap.v4.Site.mirrors:type_name -> farsnap.v4.Member
+	30, // 29: farsnap.v4.Site.stores:type_name -> farsnap.v4.Member
+	28, // 30: farsnap.v4.Site.move:type_name -> farsnap.v4.Move
+	29, // 31: farsnap.v4.Move.to:type_name -> farsnap.v4.CatalogSet
+	29, // 32: farsnap.v4.CatalogSet.successor:type_name -> farsnap.v4.CatalogSet
+	34, // 33: farsnap.v4.ControlReport.catalogs:type_name -> farsnap.v4.CatalogHealth
+	42, // 34: farsnap.v4.ControlReport.head:type_name -> farsnap.v4.Snapshot
+	43, // 35: farsnap.v4.ControlReport.problems:type_name -> farsnap.v4.Problem
+	1,  // 36: farsnap.v4.NamedPin.lost:type_name -> farsnap.v4.Pin
+	4,  // 37: farsnap.v4.Control.Pin:input_type -> farsnap.v4.PinRequest
+	13, // 38: farsnap.v4.Control.Renew:input_type -> farsnap.v4.RenewRequest
+	15, // 39: farsnap.v4.Control.Unpin:input_type -> farsnap.v4.UnpinRequest
+	5,  // 40: farsnap.v4.Control.Find:input_type -> farsnap.v4.FindRequest
+	17, // 41: farsnap.v4.Control.Pins:input_type -> farsnap.v4.PinsRequest
+	20, // 42: farsnap.v4.Control.Relied:input_type -> farsnap.v4.ReliedRequest
+	44, // 43: farsnap.v4.Control.Jobs:input_type -> farsnap.v4.Empty
+	23, // 44: farsnap.v4.Control.Untie:input_type -> farsnap.v4.UntieRequest
+	24, // 45: farsnap.v4.Control.Head:input_type -> farsnap.v4.HeadRequest
+	44, // 46: farsnap.v4.Control.WatchSite:input_type -> farsnap.v4.Empty
+	44, // 47: farsnap.v4.Control.WatchNews:input_type -> farsnap.v4.Empty
+	44, // 48: farsnap.v4.Control.ReadSite:input_type -> farsnap.v4.Empty
+	30, // 49: farsnap.v4.Control.Enrol:input_type -> farsnap.v4.Member
+	30, // 50: farsnap.v4.Control.EnrolMirror:input_type -> farsnap.v4.Member
+	31, // 51: farsnap.v4.Control.Retire:input_type -> farsnap.v4.RetireRequest
+	32, // 52: farsnap.v4.Control.Dismiss:input_type -> farsnap.v4.DismissRequest
+	28, // 53: farsnap.v4.Control.Moved:input_type -> farsnap.v4.Move
+	44, // 54: farsnap.v4.Control.Workers:input_type -> farsnap.v4.Empty
+	7,  // 55: farsnap.v4.Control.Pin:output_type -> farsnap.v4.PinReply
+	14, // 56: farsnap.v4.Control.Renew:output_type -> farsnap.v4.RenewReply
+	16, // 57: farsnap.v4.Control.Unpin:output_type -> farsnap.v4.UnpinReply
+	6,  // 58: farsnap.v4.Control.Find:output_type -> farsnap.v4.NameState
+	18, // 59: farsnap.v4.Control.Pins:output_type -> farsnap.v4.PinsReply
+	21, // 60: farsnap.v4.Control.Relied:output_type -> farsnap.v4.ReliedReply
+	22, // 61: farsnap.v4.Control.Jobs:output_type -> farsnap.v4.JobsReply
+	44, // 62: farsnap.v4.Control.Untie:output_type -> farsnap.v4.Empty
+	25, // 63: farsnap.v4.Control.Head:output_type -> farsnap.v4.HeadReply
+	27, // 64: farsnap.v4.Control.WatchSite:output_type -> farsnap.v4.Site
+	26, // 65: farsnap.v4.Control.WatchNews:output_type -> farsnap.v4.News
+	27, // 66: farsnap.v4.Control.ReadSite:output_type -> farsnap.v4.Site
+	27, // 67: farsnap.v4.Control.Enrol:output_type -> farsnap.v4.Site
+	44, // 68: farsnap.v4.Control.EnrolMirror:output_type -> farsnap.v4.Empty
+	44, // 69: farsnap.v4.Control.Retire:output_type -> farsnap.v4.Empty
+	44, // 70: farsnap.v4.Control.Dismiss:output_type -> farsnap.v4.Empty
+	44, // 71: farsnap.v4.Control.Moved:output_type -> farsnap.v4.Empty
+	11, // 72: farsnap.v4.Control.Workers:output_type -> farsnap.v4.WorkersReply
+	55, // [55:73] is the sub-list for method output_type
+	37, // [37:55] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_control_proto_init() }
@@ -3419,7 +3617,7 @@ func file_farsnap_v4_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_control_proto_rawDesc), len(file_farsnap_v4_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

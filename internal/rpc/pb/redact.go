@@ -58,6 +58,7 @@ func redactOne(message proto.Message, uid uint32) {
 			}
 		}
 	case *SourceReport:
+		m.Omissions = nil
 		for _, p := range m.Problems {
 			p.redact()
 		}

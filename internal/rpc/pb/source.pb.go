@@ -1516,8 +1516,10 @@ type SourceReport struct {
 	PausedUnix       int64            `protobuf:"varint,35,opt,name=paused_unix,json=pausedUnix,proto3" json:"paused_unix,omitempty"`          // since when it takes no snapshots; 0 if it does
 	TreePath         []byte           `protobuf:"bytes,50,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"`                 // where the live tree lies, if the source knows
 	CatalogCopied    bool             `protobuf:"varint,51,opt,name=catalog_copied,json=catalogCopied,proto3" json:"catalog_copied,omitempty"` // the copy in its second place is known to have every tree that pins need of it
-	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                                 // none for a single source
-	ByReader         bool             `protobuf:"varint,91,opt,name=by_reader,json=byReader,proto3" json:"by_reader,omitempty"`                // the taker doesn't answer, so nothing is known of the destinations or of space
+	Audits           bool             `protobuf:"varint,52,opt,name=audits,proto3" json:"audits,omitempty"`                                    // as in SourceNews
+	Omissions        []*Omission      `protobuf:"bytes,53,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	Machines         []*MachineReport `protobuf:"bytes,90,rep,name=machines,proto3" json:"machines,omitempty"`                  // none for a single source
+	ByReader         bool             `protobuf:"varint,91,opt,name=by_reader,json=byReader,proto3" json:"by_reader,omitempty"` // the taker doesn't answer, so nothing is known of the destinations or of space
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1704,6 +1706,20 @@ func (x *SourceReport) GetCatalogCopied() bool {
 		return x.CatalogCopied
 	}
 	return false
+}
+
+func (x *SourceReport) GetAudits() bool {
+	if x != nil {
+		return x.Audits
+	}
+	return false
+}
+
+func (x *SourceReport) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
 }
 
 func (x *SourceReport) GetMachines() []*MachineReport {
@@ -2247,7 +2263,7 @@ const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\x0fexclusive_bytes\x18\b \x01(\x03R\x0eexclusiveBytes\"P\n" +
 	"\x13SourceReportRequest\x12\x1b\n" +
 	"\tname_pins\x18\x01 \x01(\bR\bnamePins\x12\x1c\n" +
-	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xd4\a\n" +
+	"\tforwarded\x18Z \x01(\bR\tforwarded\"\xa0\b\n" +
 	"\fSourceReport\x12,\n" +
 	"\x06newest\x18\x01 \x01(\v2\x14.farsnap.v4.SnapshotR\x06newest\x12\x1a\n" +
 	"\bactivity\x18\x02 \x01(\tR\bactivity\x12'\n" +
@@ -2275,7 +2291,9 @@ const file_farsnap_v4_source_proto_rawDesc = "" +
 	"\vpaused_unix\x18# \x01(\x03R\n" +
 	"pausedUnix\x12\x1b\n" +
 	"\ttree_path\x182 \x01(\fR\btreePath\x12%\n" +
-	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x125\n" +
+	"\x0ecatalog_copied\x183 \x01(\bR\rcatalogCopied\x12\x16\n" +
+	"\x06audits\x184 \x01(\bR\x06audits\x122\n" +
+	"\tomissions\x185 \x03(\v2\x14.farsnap.v4.OmissionR\tomissions\x125\n" +
 	"\bmachines\x18Z \x03(\v2\x19.farsnap.v4.MachineReportR\bmachines\x12\x1b\n" +
 	"\tby_reader\x18[ \x01(\bR\bbyReader\"\x84\x01\n" +
 	"\n" +
@@ -2377,8 +2395,9 @@ var file_farsnap_v4_source_proto_goTypes = []any{
 	(*Problem)(nil),             // 28: farsnap.v4.Problem
 	(*CatalogSet)(nil),          // 29: farsnap.v4.CatalogSet
 	(*LinkReport)(nil),          // 30: farsnap.v4.LinkReport
-	(*MachineReport)(nil),       // 31: farsnap.v4.MachineReport
-	(*Empty)(nil),               // 32: farsnap.v4.Empty
+	(*Omission)(nil),            // 31: farsnap.v4.Omission
+	(*MachineReport)(nil),       // 32: farsnap.v4.MachineReport
+	(*Empty)(nil),               // 33: farsnap.v4.Empty
 }
 var file_farsnap_v4_source_proto_depIdxs = []int32{
 	0,  // 0: farsnap.v4.FreshenRequest.latest:type_name -> farsnap.v4.Ticket
@@ -2407,47 +2426,48 @@ var file_farsnap_v4_source_proto_depIdxs = []int32{
 	30, // 23: farsnap.v4.SourceReport.link:type_name -> farsnap.v4.LinkReport
 	28, // 24: farsnap.v4.SourceReport.problems:type_name -> farsnap.v4.Problem
 	18, // 25: farsnap.v4.SourceReport.holds:type_name -> farsnap.v4.Hold
-	31, // 26: farsnap.v4.SourceReport.machines:type_name -> farsnap.v4.MachineReport
-	27, // 27: farsnap.v4.DestinationReport.acknowledged:type_name -> farsnap.v4.Snapshot
-	27, // 28: farsnap.v4.DestinationReport.offer:type_name -> farsnap.v4.Snapshot
-	28, // 29: farsnap.v4.DestinationReport.conflict:type_name -> farsnap.v4.Problem
-	26, // 30: farsnap.v4.SourceLedger.destinations:type_name -> farsnap.v4.SourceLedger.DestinationsEntry
-	5,  // 31: farsnap.v4.SourceLedger.spared:type_name -> farsnap.v4.Need
-	27, // 32: farsnap.v4.DestinationLedger.acknowledged:type_name -> farsnap.v4.Snapshot
-	27, // 33: farsnap.v4.DestinationLedger.offer:type_name -> farsnap.v4.Snapshot
-	5,  // 34: farsnap.v4.DestinationLedger.needs:type_name -> farsnap.v4.Need
-	27, // 35: farsnap.v4.DestinationLedger.adopted:type_name -> farsnap.v4.Snapshot
-	4,  // 36: farsnap.v4.DestinationLedger.newest_pin:type_name -> farsnap.v4.PinMark
-	29, // 37: farsnap.v4.DestinationLedger.catalog_set:type_name -> farsnap.v4.CatalogSet
-	8,  // 38: farsnap.v4.JobNames.JobsEntry.value:type_name -> farsnap.v4.HeldJob
-	24, // 39: farsnap.v4.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v4.DestinationLedger
-	3,  // 40: farsnap.v4.Source.Sync:input_type -> farsnap.v4.SyncRequest
-	7,  // 41: farsnap.v4.Source.NameJobs:input_type -> farsnap.v4.JobNames
-	10, // 42: farsnap.v4.Source.Lend:input_type -> farsnap.v4.TunnelData
-	19, // 43: farsnap.v4.Source.Report:input_type -> farsnap.v4.SourceReportRequest
-	1,  // 44: farsnap.v4.Source.Freshen:input_type -> farsnap.v4.FreshenRequest
-	11, // 45: farsnap.v4.Source.Take:input_type -> farsnap.v4.TakeRequest
-	13, // 46: farsnap.v4.Source.Pause:input_type -> farsnap.v4.PauseRequest
-	32, // 47: farsnap.v4.Source.Holds:input_type -> farsnap.v4.Empty
-	16, // 48: farsnap.v4.Source.Break:input_type -> farsnap.v4.BreakRequest
-	15, // 49: farsnap.v4.Source.Forget:input_type -> farsnap.v4.DestinationRequest
-	15, // 50: farsnap.v4.Source.TakeOver:input_type -> farsnap.v4.DestinationRequest
-	9,  // 51: farsnap.v4.Source.Sync:output_type -> farsnap.v4.SyncReply
-	32, // 52: farsnap.v4.Source.NameJobs:output_type -> farsnap.v4.Empty
-	10, // 53: farsnap.v4.Source.Lend:output_type -> farsnap.v4.TunnelData
-	20, // 54: farsnap.v4.Source.Report:output_type -> farsnap.v4.SourceReport
-	2,  // 55: farsnap.v4.Source.Freshen:output_type -> farsnap.v4.Freshness
-	12, // 56: farsnap.v4.Source.Take:output_type -> farsnap.v4.TakeReply
-	14, // 57: farsnap.v4.Source.Pause:output_type -> farsnap.v4.PauseReply
-	17, // 58: farsnap.v4.Source.Holds:output_type -> farsnap.v4.HoldsReply
-	17, // 59: farsnap.v4.Source.Break:output_type -> farsnap.v4.HoldsReply
-	17, // 60: farsnap.v4.Source.Forget:output_type -> farsnap.v4.HoldsReply
-	32, // 61: farsnap.v4.Source.TakeOver:output_type -> farsnap.v4.Empty
-	51, // [51:62] is the sub-list for method output_type
-	40, // [40:51] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	31, // 26: farsnap.v4.SourceReport.omissions:type_name -> farsnap.v4.Omission
+	32, // 27: farsnap.v4.SourceReport.machines:type_name -> farsnap.v4.MachineReport
+	27, // 28: farsnap.v4.DestinationReport.acknowledged:type_name -> farsnap.v4.Snapshot
+	27, // 29: farsnap.v4.DestinationReport.offer:type_name -> farsnap.v4.Snapshot
+	28, // 30: farsnap.v4.DestinationReport.conflict:type_name -> farsnap.v4.Problem
+	26, // 31: farsnap.v4.SourceLedger.destinations:type_name -> farsnap.v4.SourceLedger.DestinationsEntry
+	5,  // 32: farsnap.v4.SourceLedger.spared:type_name -> farsnap.v4.Need
+	27, // 33: farsnap.v4.DestinationLedger.acknowledged:type_name -> farsnap.v4.Snapshot
+	27, // 34: farsnap.v4.DestinationLedger.offer:type_name -> farsnap.v4.Snapshot
+	5,  // 35: farsnap.v4.DestinationLedger.needs:type_name -> farsnap.v4.Need
+	27, // 36: farsnap.v4.DestinationLedger.adopted:type_name -> farsnap.v4.Snapshot
+	4,  // 37: farsnap.v4.DestinationLedger.newest_pin:type_name -> farsnap.v4.PinMark
+	29, // 38: farsnap.v4.DestinationLedger.catalog_set:type_name -> farsnap.v4.CatalogSet
+	8,  // 39: farsnap.v4.JobNames.JobsEntry.value:type_name -> farsnap.v4.HeldJob
+	24, // 40: farsnap.v4.SourceLedger.DestinationsEntry.value:type_name -> farsnap.v4.DestinationLedger
+	3,  // 41: farsnap.v4.Source.Sync:input_type -> farsnap.v4.SyncRequest
+	7,  // 42: farsnap.v4.Source.NameJobs:input_type -> farsnap.v4.JobNames
+	10, // 43: farsnap.v4.Source.Lend:input_type -> farsnap.v4.TunnelData
+	19, // 44: farsnap.v4.Source.Report:input_type -> farsnap.v4.SourceReportRequest
+	1,  // 45: farsnap.v4.Source.Freshen:input_type -> farsnap.v4.FreshenRequest
+	11, // 46: farsnap.v4.Source.Take:input_type -> farsnap.v4.TakeRequest
+	13, // 47: farsnap.v4.Source.Pause:input_type -> farsnap.v4.PauseRequest
+	33, // 48: farsnap.v4.Source.Holds:input_type -> farsnap.v4.Empty
+	16, // 49: farsnap.v4.Source.Break:input_type -> farsnap.v4.BreakRequest
+	15, // 50: farsnap.v4.Source.Forget:input_type -> farsnap.v4.DestinationRequest
+	15, // 51: farsnap.v4.Source.TakeOver:input_type -> farsnap.v4.DestinationRequest
+	9,  // 52: farsnap.v4.Source.Sync:output_type -> farsnap.v4.SyncReply
+	33, // 53: farsnap.v4.Source.NameJobs:output_type -> farsnap.v4.Empty
+	10, // 54: farsnap.v4.Source.Lend:output_type -> farsnap.v4.TunnelData
+	20, // 55: farsnap.v4.Source.Report:output_type -> farsnap.v4.SourceReport
+	2,  // 56: farsnap.v4.Source.Freshen:output_type -> farsnap.v4.Freshness
+	12, // 57: farsnap.v4.Source.Take:output_type -> farsnap.v4.TakeReply
+	14, // 58: farsnap.v4.Source.Pause:output_type -> farsnap.v4.PauseReply
+	17, // 59: farsnap.v4.Source.Holds:output_type -> farsnap.v4.HoldsReply
+	17, // 60: farsnap.v4.Source.Break:output_type -> farsnap.v4.HoldsReply
+	17, // 61: farsnap.v4.Source.Forget:output_type -> farsnap.v4.HoldsReply
+	33, // 62: farsnap.v4.Source.TakeOver:output_type -> farsnap.v4.Empty
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_source_proto_init() }

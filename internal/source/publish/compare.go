@@ -14,7 +14,8 @@ import (
 )
 
 // Compare lists a held snapshot in full, and describes how the catalog differs from it, if it does.
-func (p *Publisher) Compare(ctx context.Context, newest tree.Snapshot, progress func(done, total int64)) (string, error) {
+// It calls each with every difference, one at a time.
+func (p *Publisher) Compare(ctx context.Context, newest tree.Snapshot, progress func(done, total int64), each func(catalog.Mismatch)) (string, error) {
 	if auditor, ok := p.driver.(driver.Reholder); ok {
 		if difference, err := auditor.Audit(ctx, newest.UUID); err != nil {
 			return "", err
@@ -37,6 +38,7 @@ func (p *Publisher) Compare(ctx context.Context, newest tree.Snapshot, progress 
 	var first []tree.Link
 	var count int
 	err = p.catalog.Compare(ctx, newest, withWays(top.Ways(), nil, scan), func(m catalog.Mismatch) error {
+		each(m)
 		if count++; count <= examples {
 			first = append(first, m.Link)
 		}

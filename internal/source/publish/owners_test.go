@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/source/driver"
 )
@@ -43,7 +44,7 @@ func TestANestedSubvolumesGapHasItsLastKnownOwner(t *testing.T) {
 		defer r.Close()
 		gap, err := r.Stat(tree.FirstMadeUp)
 		require.NoError(t, err)
-		difference, err := p.Compare(t.Context(), p.catalog.Newest(), func(int64, int64) {})
+		difference, err := p.Compare(t.Context(), p.catalog.Newest(), func(int64, int64) {}, func(catalog.Mismatch) {})
 		require.NoError(t, err)
 		require.Empty(t, difference)
 		return gap

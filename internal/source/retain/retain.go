@@ -30,6 +30,9 @@ const (
 	ReasonVerify      = "verify"
 )
 
+// maxSuspects bounds the holds that wait for an audit, since each round may add some.
+const maxSuspects = 3
+
 // State is all that decides which holds stay. No method changes it.
 type State struct {
 	Held    []driver.Snapshot // oldest first
@@ -42,8 +45,9 @@ type State struct {
 	// Restored are the destinations whose evacuated pins keep their own snapshots too. One that may have lost pins may
 	// be restored again, from before the evacuation, which would then have lost their files.
 	Restored map[string]bool
-	Folding  uuid.UUID // taken, and not yet in the catalog
-	Audited  uuid.UUID // being listed by `farsnap verify`
+	Folding  uuid.UUID   // taken, and not yet in the catalog
+	Audited  uuid.UUID   // being listed by an audit
+	Suspects []uuid.UUID // waiting for one, in their order
 
 	Unsure       bool // the driver may have forgotten holds, which a recovery would find
 	UnknownHolds bool // some holds in doubt are unknown to the catalog
@@ -85,6 +89,9 @@ func (s State) Holds() []*pb.Hold {
 	claim(s.History.Newest().UUID, ReasonNewest, "")
 	claim(s.Folding, ReasonNewest, "")
 	claim(s.Audited, ReasonVerify, "")
+	for _, id := range s.Suspects[:min(len(s.Suspects), maxSuspects)] {
+		claim(id, ReasonVerify, "")
+	}
 	for _, name := range ledger.Destinations(s.Ledger) {
 		d := s.Ledger.Destinations[name]
 		claim(d.Offer.Tree().UUID, ReasonOffer, name)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,7 +159,7 @@ func (u *use) tell() {
 
 func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.FailedReadReply, error) {
 	for {
-		var failure, gap string
+		var failure, gap, misled string
 		var idle bool
 		var news <-chan struct{}
 		_, u := s.findUse(func(_ *mounted, u *use) bool {
@@ -166,7 +167,7 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 				u.news = make(chan struct{})
 			}
 			failure, gap, news = u.Failure, u.Gap, u.news
-			idle = u.idle
+			idle, misled = u.idle, u.Misled
 			return u.ID == r.Use
 		})
 		if u == nil {
@@ -176,7 +177,9 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 		} else if r.Noted {
 			s.noteHeard(u)
 		}
-		if failure != "" || !r.Wait || r.OrGap && gap != "" || r.OrIdle && idle {
+		if misled != "" && !r.Wait {
+			return &pb.FailedReadReply{What: cmp.Or(failure, misled), Gap: gap, Misled: true}, nil
+		} else if failure != "" || !r.Wait || r.OrGap && gap != "" || r.OrIdle && idle {
 			return &pb.FailedReadReply{What: failure, Gap: gap, Idle: idle}, nil
 		}
 		select {

@@ -35,6 +35,7 @@ type record struct {
 	LookAhead    bool          `json:"look_ahead"`
 	ReadTimeout  time.Duration `json:"read_timeout_nanos"`
 	Socket       string        `json:"socket,omitzero"` // at which its jobs ask whether their reads have failed
+	Wrong        *pb.Omission  `json:"wrong,omitzero"`  // as Lease.Wrong, since the destination may be away after a restart
 	Uses         []*use        `json:"uses"`
 	Failed       failedReads   `json:"failed,omitzero"`
 }

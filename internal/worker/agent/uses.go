@@ -51,6 +51,7 @@ type use struct {
 	Copy    uint64 `json:"copy,omitzero"`    // the id of a job's copy of the mount
 	Failure string `json:"failure,omitzero"` // a job's first failed read
 	Gap     string `json:"gap,omitzero"`     // its first error at a gap that another user may have made
+	Misled  string `json:"misled,omitzero"`  // fails the job at its end: see followWrong
 	// news is closed at each of those, or at the use's end.
 	news chan struct{}
 	idle bool // it is about to be ended for that, which is news too
@@ -111,6 +112,9 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, LayerNanos: int64(u.layerTook), Records: u.records, Results: u.results}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
+	}
+	if wrong := m.wrongWarning(); wrong != "" {
+		grant.Warnings = append(grant.Warnings, wrong)
 	}
 	for _, path := range u.lacking {
 		grant.Warnings = append(grant.Warnings, fmt.Sprintf("the scratch directory %q is left out, since snapshot %d has no directory there; make one at the source",

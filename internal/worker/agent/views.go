@@ -134,6 +134,8 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	}
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
+	m.fs.Refuse(m.lease.Wrong)
+	go a.followWrong(m)
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
 	m.lieUnderLayer()
 	a.guardLocked(m)
@@ -172,6 +174,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 		m.recorder, m.writer = m.openRecorder(), a.writerOver(id)
 		if r != nil {
 			m.record, m.lease = *r, a.leases.Resume(r.Pin)
+			m.lease.RecallWrong(r.Wrong)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
 				m.view = a.host.Reopen(m.lease, m.options(), root)
 				a.serveLocked(m, device)
@@ -258,6 +261,9 @@ func removeFromMemory(view string) {
 // reportLocked describes the view to a user.
 func (m *mounted) reportLocked(uid uint32) *pb.AgentView {
 	report := &pb.AgentView{Pin: m.Pin, ReadTimeoutNanos: int64(m.ReadTimeout), Stall: m.lease.Stall(), FailedReads: m.problemLocked(uid)}
+	if what := m.wrongWarning(); what != "" && report.FailedReads == nil {
+		report.FailedReads = &pb.Problem{What: what, Remedy: "move to a newer snapshot; `farsnap status` at the source says more"}
+	}
 	stats := m.view.Stats()
 	if uid != 0 {
 		stats = view.Redact(stats)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 	"farsnap/internal/worker/mounts"
 )
@@ -58,7 +59,8 @@ func (f *FS) fail(c *call, request []byte, err error) {
 		failure.Err = errUnmounted
 	}
 	// Programs take a failed lookup or listing for a lack of files, so those count too.
-	if op := c.in.Opcode; op != opRead && op != opLookup && op != opReadDirPlus && !errors.Is(err, view.ErrTimeout) && !errors.Is(err, view.ErrStale) {
+	always := errors.Is(err, view.ErrTimeout) || errors.Is(err, view.ErrStale) || errors.Is(err, lease.ErrWrong)
+	if op := c.in.Opcode; op != opRead && op != opLookup && op != opReadDirPlus && !always {
 		return
 	}
 	c.Done()

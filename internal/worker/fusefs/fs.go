@@ -22,6 +22,7 @@ import (
 
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/worker/mounts"
 )
 
@@ -102,6 +103,7 @@ type FS struct {
 	cached    cached
 	dev       uint64
 	report    func(Failure)
+	wrong     func() *lease.Wrong // may be nil
 
 	requests, uses atomic.Int64
 	loader         atomic.Pointer[Loader]
@@ -257,12 +259,17 @@ func (f *FS) getAttr(c *call, out []byte) (int, error) {
 		return 0, err
 	} else if err := f.holdIfSentBack(c); err != nil {
 		return 0, err
+	} else if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
 	}
 	err := f.find(c, c.in.NodeId, &c.entry)
 	return put(out, fuse.AttrOut{AttrValid: f.attrValid(c.in.NodeId), Attr: attrOf(&c.entry.Attr)}), err
 }
 
 func (f *FS) readlink(c *call, out []byte) (int, error) {
+	if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
+	}
 	err := f.find(c, c.in.NodeId, &c.entry)
 	return copy(out, c.entry.Target), err
 }

@@ -72,7 +72,7 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 				return true
 			}
 		}
-		if !e.IsCovered() { // The kernel must look that up, and get the error.
+		if !e.IsCovered() && !f.isWrong(uint64(e.Ino)) { // The kernel must look that up, and get the error.
 			*slot = f.introduce(e)
 		}
 		return true

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/access"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/worker/twins"
 )
 
@@ -15,6 +16,8 @@ func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error
 	getxattrs.Inc()
 	if c.in.NodeId == topNode && name == access.ACLXattr && f.topACL != "" {
 		return fit(f.topACL, room, out)
+	} else if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
 	}
 	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
 		return 0, err
@@ -38,6 +41,9 @@ func (f *FS) getXAttr(c *call, name string, room uint32, out []byte) (int, error
 
 // listXAttr shows the trusted names only to root, like a local file system.
 func (f *FS) listXAttr(c *call, room uint32, out []byte) (int, error) {
+	if f.isWrong(c.in.NodeId) {
+		return 0, lease.ErrWrong
+	}
 	if err := f.find(c, c.in.NodeId, &c.entry); err != nil {
 		return 0, err
 	}

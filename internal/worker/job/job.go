@@ -178,7 +178,9 @@ func (j *Job) awaitFailure(running context.Context, v *view, kill func()) error 
 	case <-reads.Failed.Done():
 	case <-running.Done():
 	}
-	failure, trusted := reads.Check(), v.grant.View.ReadTimeoutNanos > 0
+	failure := reads.Check()
+	_, unnoticed := errors.AsType[misled](failure)
+	trusted := v.grant.View.ReadTimeoutNanos > 0 && !unnoticed
 	switch {
 	case failure == nil, errors.Is(failure, ErrViewEnded) && trusted:
 		return nil

@@ -25,6 +25,9 @@ var ErrViewEnded = errors.New("the view ended while the job ran, so its reads ma
 
 var errIdle = errors.New("the shell's view has been idle for too long")
 
+// misled is a failure that the job can't have noticed: it may have read a file before an audit found that wrong.
+type misled struct{ error }
+
 // Reads watches for a job's first failed read.
 type Reads struct {
 	cfg     *config.Config
@@ -72,7 +75,9 @@ func (r *Reads) ask(ctx context.Context, wait bool) error {
 				fmt.Fprintf(r.out, "farsnap: %s; another user may have made that gap, so the job goes on without those files\n", reply.Gap)
 			})
 		}
-		if reply.What != "" {
+		if reply.Misled {
+			r.fail(misled{errors.New(reply.What)})
+		} else if reply.What != "" {
 			r.fail(errors.New(reply.What))
 		} else if reply.Idle {
 			r.fail(errIdle)

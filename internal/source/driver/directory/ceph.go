@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/source/driver"
 )
 
 // cephInodeBits is how much of an inode number is the file's. In the rest ceph-fuse numbers the snapshots
@@ -42,7 +43,7 @@ func (a identity) steady(inode uint64) uint64 {
 func (s *summer) carry(last manifest, taken int64, r *record) (bool, error) {
 	was, err := last.lookup(byIno, uint64(r.Ino), "")
 	if was == nil || !r.IsRegular() || was.inode != r.inode || was.Size != r.Size || was.Mtime != r.Mtime || was.Ctime != r.Ctime ||
-		!r.Ctime.Time().Before(time.Unix(0, taken).Add(-doubtTime)) {
+		!r.Ctime.Time().Before(time.Unix(0, taken).Add(-driver.DoubtTime)) {
 		return false, err
 	}
 	whole, err := last.fileSum(r.Ino)

@@ -11,7 +11,6 @@ import (
 	"reflect"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
@@ -22,9 +21,6 @@ import (
 )
 
 const (
-	// doubtTime is how long after a write set a file's ctime its bytes may still be
-	// changing, as seen by snapshots.
-	doubtTime = 10 * time.Minute
 	// maxCompareDepth bounds the cost of opening one doubtful file. Those deeper count as changed.
 	maxCompareDepth = 256
 	// maxCompareZeros bounds the reading of holes where the file system doesn't say where they are.
@@ -184,7 +180,7 @@ func (d *Driver) compare(ctx context.Context, older, newer side, emit driver.Emi
 // snapshot was taken, which was no earlier than its newest ctime.
 func untouched(was, is held) bool {
 	return was.inode == is.inode && was.birth == is.birth && was.Ctime == is.Ctime &&
-		was.Ctime.Time().Before(was.hold.NewestCtime.Add(-doubtTime))
+		was.Ctime.Time().Before(was.hold.NewestCtime.Add(-driver.DoubtTime))
 }
 
 // ofOneSubvolume reports whether both are read-only btrfs snapshots of the same tree.
@@ -199,7 +195,7 @@ func writtenBetween(ctx context.Context, older, newer side) (map[uint64]bool, er
 		return nil, nil
 	}
 	written, err := btrfs.WrittenSince(ctx, newer.top.dir, older.hold.Age.Transaction)
-	if errors.Is(err, fs.ErrPermission) { // Without root, doubtTime must do.
+	if errors.Is(err, fs.ErrPermission) { // Without root, driver.DoubtTime must do.
 		return nil, nil
 	}
 	return written, err

@@ -22,8 +22,8 @@ var scripts = map[string][]string{
 	"a-link-changes-targets": {"ln -s one a", "ln -sfn two a"},
 }
 
-// histories runs the scripts side by side, and compares every pair of snapshots.
-func histories(h *Harness) {
+// Histories runs the scripts side by side, and compares every pair of snapshots.
+func Histories(h *Harness) {
 	var taken []*Taken
 	for step, more := 0, true; more; step++ {
 		more = false

@@ -38,7 +38,7 @@ func Run(t *testing.T, subject func(*testing.T) Subject) {
 		"stopping": stopping, "all at once": allAtOnce,
 	})
 	if s.Live != "" {
-		run(map[string]func(*Harness){"histories": histories, "live tree": liveTree})
+		run(map[string]func(*Harness){"histories": Histories, "live tree": liveTree})
 	}
 	if s.Path != nil {
 		run(map[string]func(*Harness){"deleted by hand": deleted})

@@ -1,0 +1,35 @@
+package fusefs
+
+import (
+	"encoding/binary"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
+)
+
+// Refuse has requests for the attributes of wrong files fail, and with them each path through one.
+// The top is spared, so that it can be unmounted. Call it before Serve.
+func (f *FS) Refuse(wrong func() *lease.Wrong) { f.wrong = wrong }
+
+func (f *FS) isWrong(node uint64) bool {
+	return f.wrong != nil && node != topNode && !isFrame(node) && f.wrong().File(tree.Ino(node))
+}
+
+// Serving reports whether Serve has begun, as Expire and ExpireAbsence need.
+func (f *FS) Serving() bool { return f.device.Load() != nil }
+
+// Expire has the kernel forget a file's attributes and contents, or a directory's and its listing.
+func (f *FS) Expire(ino tree.Ino) { f.invalidate(fuse.NotifyInvalInodeOut{Ino: f.node(ino)}) }
+
+// ExpireAbsence has it forget that a name doesn't exist. On one that does, it would remove the mounts below.
+func (f *FS) ExpireAbsence(l tree.Link) {
+	notice := struct {
+		fuse.OutHeader
+		fuse.NotifyInvalEntryOut
+	}{NotifyInvalEntryOut: fuse.NotifyInvalEntryOut{Parent: f.node(l.Parent), NameLen: uint32(len(l.Name))}}
+	notice.OutHeader = fuse.OutHeader{Length: uint32(binary.Size(notice) + len(l.Name) + 1), Status: -fuse.NOTIFY_INVAL_ENTRY}
+	head, _ := binary.Append(nil, binary.NativeEndian, &notice)
+	_, _ = f.device.Load().Write(append(head, l.Name+"\x00"...)) // It fails if the kernel doesn't know the name.
+}

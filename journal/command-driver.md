@@ -1,0 +1,113 @@
+# A driver over the site's program
+
+Only btrfs and ZFS avoid a walk, though several cluster file systems can list what changed. Here the site's program names a
+superset of the changes, and farsnap reads all attributes itself. **It has run only over btrfs, and without a list over ext4 and XFS images.**
+
+## Choices
+
+- farsnap names each snapshot, with its owner, time and UUID, so the program can't reuse an id. All snapshots have the live
+  tree's top inode, so the path must have the name in it. That refuses a link to the live tree, and another snapshot's path.
+- ZFS's comparison opens files by handle, so it wasn't reused. This one goes down from the top towards the named inodes,
+  by the older catalog's directory numbers, which survive renames.
+- It is no `Witness`. `catalog_copy` is required and keeps the roll, and a source that lost `source.dir` recovered with no scan.
+- The source looks at its holds every 2 s. That is a few `stat` calls, and `list` runs once a minute, since it may be a filer's API.
+- `same-bytes` could be dropped by comparing all bytes, but `chmod -R` would then read a data set twice. A round compares
+  256 MiB, which catches a program that is wrong by habit.
+
+## Telling jobs of an omission
+
+The stale stub is right for older snapshots and may be cached, so the source can't refuse it. Views must. The options were weighed, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| End every pin since the last clean audit | A day of jobs dies for one file |
+| List each held snapshot in full | Hours for each hold |
+| Put the findings in etcd | A new format and restore path at every site, for one driver |
+| Look up the wrong names in each hold, and send them with the report and the renewals | Chosen. Other drivers send an empty field |
+
+A job that was running can't be shown not to have read the file, so it fails at its end. It isn't killed, as it is
+after a failed read, since its owner may know better.
+
+Linux caches names for ever. Expiring a name also removes the mounts below it, so the agent expires attributes instead, and refuses
+`GETATTR`. Only cached absences are expired by name.
+
+## Cost
+
+A whole round (`farsnap snapshot`), and `verify --listing`, three times each. The machine was heavily overloaded, with a load near 150.
+The changes are in 100 directories of 100 files.
+
+| Files | 100 changed, ms | 5,000 changed, ms | An audit at full speed, ms |
+|---|---|---|---|
+| 10,000 | 1,071–1,171 | 1,378–1,466 | 133–174 |
+| 500,000 | 987–2,648 | 1,211–1,529 | 2,327–4,513 |
+
+62 rounds under a random writer, with audits 2 s apart and four kills of the source, gave no false alarm, no scan and no stray hold.
+
+## Wrong guesses
+
+- `verify --listing` seemed enough. It mended the tree, while a job went on reading the old bytes.
+- An honest `same-bytes` after an omitted write would give the stale stub fresh attributes, and no audit would ever see it.
+  So the older snapshot's file is first checked against the catalog.
+- The agent's saved finding lacked its snapshots' numbers, so a restarted agent served the old bytes again. The real-process test showed that.
+- A program that named no renames passed six rounds of `conform`, since listing a changed directory mended most of its
+  omissions in silence. Meeting an unnamed change now counts as a fault.
+
+## An independent test
+
+The honest example program gave no wrong answer in 90 rounds of random changes, with audits 3 s apart and 29 kills of the source.
+They had exchanges, hard links, type changes, reflinks, mapped writes, ACLs, odd names, paths of 6,000 bytes and reused inode numbers.
+After each, a mounted view was compared with the snapshot, with all bytes. One hold was left at the end. Faults were found elsewhere:
+
+| Fault | Now |
+|---|---|
+| A later change mended an omission in silence, which is the likely case for a busy file. Jobs on the wrong snapshots were never told | Each changed file is also looked at in the older snapshot |
+| A suspect snapshot was released, or forgotten in a restart, before its audit | Suspects are recorded, and three stay held |
+| Over 1,000 omissions, or a hold out of sight, made right snapshots give errors for good | 100,000 names are traced, and an unseen hold becomes a suspect |
+| A catalog node that restarted while the source was down served known wrong bytes to new jobs | Nodes keep the findings in a file |
+| A wrong file still gave its old xattrs and ACL | They give errors |
+| An endless answer was read for six hours | The program is killed at 256 MiB |
+| The example missed a rollback of its subvolume | It exits with status 3 |
+
+Two stay open, with scripts. Evacuation goes by the catalog, so it loses the old version of an omitted file. An audit before each would prevent
+that, but take hours while the source fills. And overlayfs caches absences where FUSE can't expire them.
+
+Whole rounds before and after the look at the older snapshot, in ms. They ran alternately, three times each, on four cores of a machine with a load near 60.
+
+| Files | 100 changed, before | After | 5,000 changed, before | After |
+|---|---|---|---|---|
+| 10,000 | 1,114–1,173 | 1,105–1,209 | 1,709–1,751 | 1,684–1,994 |
+| 500,000 | 1,321–1,490 | 1,210–1,853 | 1,637–1,948 | 1,694–1,997 |
+
+## Bringing it back
+
+The driver was set aside once, and these changed on its return. The figures above are from before that.
+
+| Was | Is | Why |
+|---|---|---|
+| A finding took a full scan, so all contents crossed again | The audit's inode numbers go to the next comparison, which reads only those again | One omitted file cost the site its stores |
+| Later snapshots inherited a finding until the scan | Verdicts and folds take turns under one lock, so every later snapshot mends it | That deleted the inheritance, and the race in which a mended snapshot was blamed. A finding waits for one fold |
+| Every running job on a wrong snapshot failed | Only one whose view has looked in a directory with a wrong name | Most jobs see the whole tree, and the first design failed a day of them for one file. Views of other drivers remember nothing |
+| Over 1,000 names refused the whole snapshot | Directories stand for them, the fullest first | One user's 1,500 files failed everybody |
+| Workers heard at their next renewal, in 30 s | The stream of news has them renew | A job that ends meanwhile is never told |
+| A job with `--read-timeout` succeeded after reading a wrong file | It fails | It is trusted with errors, and this was none |
+| Exit status 3, or a list that didn't add up, took a full scan | The comparison lists every directory | So `changes` is optional |
+| Birth times were required | The file type stands in | NFS version 3 has none |
+| One goroutine compared | Sixteen do, in shares of 256 names | A network file system's round trips. The old one wasn't timed at this size |
+
+Ending the pins that reach a wrong name was weighed again, since it needs no code in the mount. But an ended pin's cached files go on answering, so the agent would still have to act, and a pin of the whole tree reaches every name.
+
+The `directory` driver's walk wasn't reused. It numbers files by its own manifests, and emits nothing that the catalog could be compared with. The comparison here already lists directories, so
+the walk is one flag. They share the rule for when a ctime can be trusted.
+
+`omission-reaches-a-job` had a job that read nothing and had to fail. It now has two that read the wrong file and must fail, and two that didn't and must succeed, and it refuses a scan.
+
+### Checks
+
+- `farsnap conform` passed on btrfs, on btrfs under bindfs (no birth times), and without a list on ext4, XFS and ext4 under bindfs, whose snapshots were copies of a frozen image. Those reuse inode numbers.
+- 24 seeds of nine rounds, with a part of every other list dropped: each stale file was among the names told, no right snapshot was blamed, and each next snapshot was right with no scan.
+- No claim is made of any vendor's file system, since none was run.
+
+## Missing
+
+[The protocol](../docs/formats/command.md) lists the limits. Beyond those: a source of several machines;
+marks for unreadable directories; a place in `lab check`; and a test of a finding under Slurm.
