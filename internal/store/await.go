@@ -26,8 +26,8 @@ const progressLinger = 500 * time.Millisecond
 // arrival is the end of a flight, for one of its waiters.
 type arrival struct {
 	id     block.ID
-	frame  block.Frame // nil if it isn't wanted, or isn't held
-	pulled int         // its bytes on the link, if it crossed for this call
+	frame  mem.Buffer // nil if it isn't wanted, or isn't held
+	pulled int        // its bytes on the link, if it crossed for this call
 	err    error
 }
 
@@ -79,7 +79,9 @@ func (c *call) collect() error {
 	c.mu.Unlock()
 	held := 0
 	for _, a := range arrived {
-		held += len(a.frame)
+		if a.frame != nil {
+			held += a.frame.Len()
+		}
 	}
 	defer c.hold(-held)
 	c.pending -= len(arrived)
@@ -105,7 +107,7 @@ func (c *call) collect() error {
 		case !c.withFrames:
 			c.done(a.id)
 		case a.frame != nil:
-			c.out.Add(mem.SliceBuffer(a.frame), len(arrived)-i)
+			c.out.Add(a.frame, len(arrived)-i)
 		default:
 			if found, _ := c.answer(a.id, len(arrived)-i); !found && c.arriving {
 				c.lack(a.id)
@@ -129,7 +131,7 @@ func (c *call) hold(n int) {
 	c.s.flights.held.Add(int64(n))
 }
 
-// deliver never waits for the call's goroutine. One frame is always held, so a
+// deliver is lent the frame, and never waits for the call's goroutine. One frame is always held, so a
 // reader gets on however fast the disk evicts.
 func (c *call) deliver(a arrival) {
 	c.mu.Lock()
@@ -140,9 +142,10 @@ func (c *call) deliver(a arrival) {
 	held := &c.s.flights.held
 	if !c.withFrames || c.held > 0 && (c.held >= maxHeldByCall || held.Load() >= maxHeld) {
 		a.frame = nil
-	} else {
-		c.held += len(a.frame)
-		held.Add(int64(len(a.frame)))
+	} else if a.frame != nil {
+		a.frame.Ref()
+		c.held += a.frame.Len()
+		held.Add(int64(a.frame.Len()))
 	}
 	c.arrived = append(c.arrived, a)
 	c.poke()

@@ -8,7 +8,6 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
-	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/admit"
 	"farsnap/internal/store/disk"
 )
@@ -148,34 +147,39 @@ func (c *call) answer(id block.ID, expected int) (found, slow bool) {
 		}
 		return found, true
 	}
-	e := c.s.hot.peek(id)
-	// Another store asks what is on the disk. The cache may have the frames of one that has failed.
-	if slow = e == nil || c.forwarded && !c.withFrames; slow && !c.withFrames {
-		use, ok := c.s.disk.Has(id)
-		if ok {
-			c.note(id, use)
-			c.done(id)
-		}
-		return ok, slow
-	} else if slow && c.passes() {
-		return c.answerInPassing(id, expected), slow
-	} else if slow {
-		frame, use, ok := c.s.disk.Get(id)
-		if !ok {
-			return false, slow
-		}
-		e = c.s.hot.add(frame, use)
+	if !c.withFrames {
+		return c.answerWithoutFrame(id)
+	} else if c.passes() && c.s.hot.peek(id) == nil {
+		return c.answerInPassing(id, expected), true
 	}
-	if use, changed := c.note(id, e.use()); changed {
+	frame, e, slow := c.s.lend(id)
+	if frame != nil {
+		c.noteHot(e)
+		e.hit()
+		c.add(frame, expected)
+	}
+	return frame != nil, slow
+}
+
+func (c *call) answerWithoutFrame(id block.ID) (found, slow bool) {
+	// Another store asks what is on the disk. The cache may have the frames of one that has failed.
+	if e := c.s.hot.peek(id); e != nil && !c.forwarded {
+		c.noteHot(e)
+		c.done(id)
+		return true, false
+	}
+	use, found := c.s.disk.Has(id)
+	if found {
+		c.note(id, use)
+		c.done(id)
+	}
+	return found, true
+}
+
+func (c *call) noteHot(e *hotEntry) {
+	if use, changed := c.note(e.id, e.use()); changed {
 		e.setUse(use)
 	}
-	if !c.withFrames {
-		c.done(id)
-		return true, slow
-	}
-	e.hit()
-	c.add(e.buffer, expected)
-	return true, slow
 }
 
 // done reports a block that is wanted without its frame. Read-ahead's are named: if this store
@@ -191,13 +195,11 @@ func (c *call) done(id block.ID) {
 
 // reads reports whether the block's frame on this disk is sound.
 func (s *commons) reads(id block.ID) bool {
-	if _, listed := s.disk.Has(id); !listed {
-		return false
+	frame, _ := s.disk.Lend(id, disk.Cached)
+	if frame != nil {
+		frame.Free()
 	}
-	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
-	defer wire.Buffers().Put(buffer)
-	_, _, sound := s.disk.GetInto(*buffer, id)
-	return sound
+	return frame != nil
 }
 
 // note tells the disk of this reader, if that is news to it, and the reader of a mark.

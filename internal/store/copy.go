@@ -161,15 +161,8 @@ func putOn(ctx context.Context, client pb.StoreClient, frames mem.BufferSlice, r
 
 // peek returns a frame, or nil, without making it any more likely to stay.
 func (c *copier) peek(id block.ID) (mem.Buffer, disk.Use) {
-	if e := c.hot.peek(id); e != nil {
-		return e.buffer, e.use()
+	if frame, e := c.hot.take(id); frame != nil {
+		return frame, e.use()
 	}
-	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
-	frame, use, ok := c.disk.GetInto(*buffer, id)
-	if !ok {
-		wire.Buffers().Put(buffer)
-		return nil, use
-	}
-	*buffer = append((*buffer)[:0], frame...) // It is there already, unless it was too long.
-	return mem.NewBuffer(buffer, wire.Buffers()), use
+	return c.disk.Lend(id, disk.Cached)
 }

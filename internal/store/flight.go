@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -237,8 +238,8 @@ func (fs *flights) removeLocked(f *flight) {
 }
 
 // end answers the waiters of a decided flight. Without a frame or an error, they
-// find the block on the disk.
-func (s *Store) end(f *flight, frame block.Frame, fromSource bool, err error) {
+// find the block on the disk. It is lent the frame.
+func (s *Store) end(f *flight, frame mem.Buffer, fromSource bool, err error) {
 	fs := &s.flights
 	fs.mu.Lock()
 	fs.removeLocked(f)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 
+	"farsnap/internal/base/extent"
 	"farsnap/internal/model/block"
 	"farsnap/internal/store/disk"
 )
@@ -19,8 +20,7 @@ const (
 	maxHits    = 3
 )
 
-// hotCache holds synced frames in memory. A hit takes no lock, and once an entry
-// is popular it writes nothing either.
+// hotCache holds synced frames in memory. A hit takes only its entry's lock.
 //
 // New entries pass through a short queue, so that streams don't displace what
 // many workers read. The main queue gives an entry another lap for each hit.
@@ -34,8 +34,12 @@ type hotCache struct {
 }
 
 type hotEntry struct {
-	frame  block.Frame
-	buffer mem.Buffer // the frame, as gRPC takes it
+	id   block.ID
+	size int64
+
+	mu    sync.RWMutex
+	frame mem.Buffer // nil once the entry has left its queue
+
 	hits   atomic.Int32
 	job    atomic.Uint32 // as in disk.Use
 	shared atomic.Bool
@@ -58,10 +62,13 @@ func (h *hotCache) forget(id block.ID) { h.entries.Delete(id) }
 
 func (h *hotCache) forgetAll() { h.entries.Clear() }
 
-func (h *hotCache) add(frame block.Frame, use disk.Use) *hotEntry {
-	e := &hotEntry{frame: frame, buffer: mem.SliceBuffer(frame)}
+// add is lent the frame.
+func (h *hotCache) add(frame mem.Buffer, use disk.Use) *hotEntry {
+	e := &hotEntry{id: block.Frame(frame.ReadOnlyData()).ID(), size: extent.Size(frame) + hotOverhead, frame: frame}
 	e.setUse(use)
-	if first, found := h.entries.LoadOrStore(frame.ID(), e); found {
+	frame.Ref()
+	if first, found := h.entries.LoadOrStore(e.id, e); found {
+		frame.Free()
 		return first.(*hotEntry)
 	}
 	h.mu.Lock()
@@ -87,11 +94,52 @@ func (h *hotCache) evictLocked() {
 		e = h.main.pop()
 		stays = e.hits.Add(-1) >= 0
 	}
-	if id := e.frame.ID(); stays && h.peek(id) == e {
+	if stays && h.peek(e.id) == e {
 		h.main.push(e)
-	} else {
-		h.entries.CompareAndDelete(id, e)
+		return
 	}
+	h.entries.CompareAndDelete(e.id, e)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.frame.Free()
+	e.frame = nil
+}
+
+// take returns a block's frame, which is the caller's to free, and its entry. Both are nil if it isn't here.
+func (h *hotCache) take(id block.ID) (mem.Buffer, *hotEntry) {
+	e := h.peek(id)
+	if e == nil {
+		return nil, nil
+	}
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if e.frame == nil {
+		return nil, nil
+	}
+	e.frame.Ref()
+	return e.frame, e
+}
+
+// lend is take, but first brings into the cache a block that is only on the disk. Slow says that it has asked the disk.
+func (s *commons) lend(id block.ID) (frame mem.Buffer, e *hotEntry, slow bool) {
+	if frame, e = s.hot.take(id); e != nil {
+		return frame, e, false
+	}
+	frame, use := s.disk.Lend(id, disk.Cached)
+	if frame != nil {
+		e = s.hot.add(frame, use)
+	}
+	return frame, e, true
+}
+
+// ownFrame returns nil unless the block is hydrated here. The frame is never freed, so it is the caller's for good.
+func (s *commons) ownFrame(id block.ID) block.Frame {
+	frame, e, _ := s.lend(id)
+	if frame == nil {
+		return nil
+	}
+	e.hit()
+	return frame.ReadOnlyData()
 }
 
 func (e *hotEntry) hit() {
@@ -109,12 +157,12 @@ func (e *hotEntry) setUse(use disk.Use) {
 
 func (q *hotQueue) push(e *hotEntry) {
 	q.entries = append(q.entries, e)
-	q.bytes += int64(cap(e.frame)) + hotOverhead
+	q.bytes += e.size
 }
 
 func (q *hotQueue) pop() *hotEntry {
 	e := q.entries[0]
 	q.entries[0], q.entries = nil, q.entries[1:]
-	q.bytes -= int64(cap(e.frame)) + hotOverhead
+	q.bytes -= e.size
 	return e
 }

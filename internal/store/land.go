@@ -3,6 +3,8 @@ package store
 import (
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/store/disk"
@@ -24,14 +26,20 @@ func (f *flight) priorityLocked() disk.Priority {
 // land writes a flight's frame, has one from the source copied, and then answers the waiters. It keeps the frame.
 // One from another store is hydrated already, so a full disk only passes it on.
 func (s *Store) land(f *flight, frame block.Frame, fromSource bool) {
-	s.landThen(f, frame, fromSource, func() {})
+	s.landThen(f, mem.SliceBuffer(frame), fromSource, func() {})
 }
 
-// landThen calls settled once the frame is on the disk, or never will be.
-func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled func()) {
+// landThen frees the buffer when the waiters have been answered. It calls settled once the frame is on the disk, or never will be.
+func (s *Store) landThen(f *flight, buffer mem.Buffer, fromSource bool, settled func()) {
 	if !f.decided.CompareAndSwap(false, true) {
+		buffer.Free()
 		settled()
 		return
+	}
+	frame := block.Frame(buffer.ReadOnlyData())
+	answer := func() {
+		s.end(f, buffer, fromSource, nil)
+		buffer.Free()
 	}
 	s.flights.mu.Lock()
 	priority, needed := f.priorityLocked(), fromSource || f.evicts
@@ -51,8 +59,8 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 			return
 		}
 		s.reclaimer.suspects.note(f.id)
-		s.hot.add(frame, disk.Use{Job: f.first.jobHash})
-		if answer := func() { s.end(f, frame, fromSource, nil) }; fromSource {
+		s.hot.add(buffer, disk.Use{Job: f.first.jobHash})
+		if fromSource {
 			s.queueCopy(f, time.Since(queued), answer)
 			s.moveOn()
 		} else {
@@ -63,7 +71,7 @@ func (s *Store) landThen(f *flight, frame block.Frame, fromSource bool, settled 
 		s.disk.Put(frame, f.first.jobHash, priority, written)
 	} else if !s.disk.PutIfRoom(frame, f.first.jobHash, priority, written) {
 		backlog(-len(frame))
-		s.end(f, frame, false, nil)
+		answer()
 		settled()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/wire"
+	"farsnap/internal/store/disk"
 )
 
 // unpacking has half of the cores. Unpacking a block for a part costs a store more than sending all of it.
@@ -17,20 +18,16 @@ var unpacking = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
 // passes reports whether the call's blocks are unlikely to be wanted again soon: it is a stream's, or a random read.
 func (c *call) passes() bool { return c.class == pb.Class_CLASS_AHEAD || c.part.Length > 0 }
 
-// answerInPassing answers from the disk through a reused buffer, which saves a fifth of what a byte costs
-// a store. Only a block that several jobs read goes into the hot cache.
+// answerInPassing answers from the disk. Only a block that several jobs read goes into the hot cache.
 func (c *call) answerInPassing(id block.ID, expected int) (found bool) {
-	buffer := wire.Buffers().Get(block.HeaderSize + id.Len())
-	frame, use, found := c.s.disk.GetInto(*buffer, id)
-	if !found {
-		wire.Buffers().Put(buffer)
+	frame, use := c.s.disk.Lend(id, disk.Cached)
+	if frame == nil {
 		return false
 	}
 	if use, _ = c.note(id, use); use.Shared && c.part.Length == 0 {
-		c.s.hot.add(append(block.Frame{}, frame...), use).hit()
+		c.s.hot.add(frame, use).hit()
 	}
-	*buffer = append((*buffer)[:0], frame...) // It is there already, unless it was too long.
-	c.add(mem.NewBuffer(buffer, wire.Buffers()), expected)
+	c.add(frame, expected)
 	return true
 }
 

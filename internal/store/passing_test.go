@@ -34,7 +34,7 @@ func TestAStreamStaysOutOfTheHotCacheUntilAnotherJobReadsIt(t *testing.T) {
 		assert.EqualValues(t, len(ids), right.Load())
 		assert.Equal(t, job == "another", hot.peek(ids[1]) != nil)
 	}
-	assert.NoError(t, checkFrame(hot.peek(ids[1]).frame))
+	assert.NoError(t, checkFrame(r.live()[0].ownFrame(ids[1])))
 }
 
 func TestAPartIsCutOnlyFromWithinItsBlock(t *testing.T) {

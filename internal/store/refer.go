@@ -86,20 +86,6 @@ func (s *Store) copyOriginals(copies []referred, awaited bool) {
 	}
 }
 
-// ownFrame returns nil unless the block is hydrated here. Among few stores, most are.
-func (s *Store) ownFrame(id block.ID) block.Frame {
-	e := s.hot.peek(id)
-	if e == nil {
-		frame, use, ok := s.disk.Get(id)
-		if !ok {
-			return nil
-		}
-		e = s.hot.add(frame, use)
-	}
-	e.hit()
-	return e.frame
-}
-
 // digestCache has the digests of originals. A frame's header tells it from one that has replaced it.
 type digestCache struct {
 	mu       sync.Mutex

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -227,7 +229,7 @@ func (s *Store) runRound(ctx context.Context, r *round) int {
 			unread[f.id] = errUnreadDisk(s.name)
 		}
 		if ok && f.decided.CompareAndSwap(false, true) {
-			s.end(f, frame, false, nil)
+			s.end(f, mem.SliceBuffer(frame), false, nil)
 		}
 	}
 	if doubt != nil || len(unread) > 0 {

@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
+	"farsnap/internal/rpc/wire"
 	"farsnap/internal/store/link"
 )
 
@@ -132,13 +135,13 @@ func (s *Store) fetch(candidate *block.Candidate, flights ...*flight) {
 
 func (s *Store) fetchLocked(f *flight, terms link.Terms) {
 	s.flights.setAskedLocked(f, true)
-	f.fetch = s.link.FetchUnless(terms, f.id, f.class, f.job, func(frame block.Frame, err error) { s.fetched(f, frame, err) })
+	f.fetch = s.link.FetchUnless(terms, f.id, f.class, f.job, func(frame mem.Buffer, err error) { s.fetched(f, frame, err) })
 	for _, job := range f.also {
 		f.fetch.Share(job)
 	}
 }
 
-func (s *Store) fetched(f *flight, frame block.Frame, err error) {
+func (s *Store) fetched(f *flight, frame mem.Buffer, err error) {
 	defer s.moveOn()
 	s.flights.mu.Lock()
 	s.flights.noteAnswerLocked(silentTicks * s.timing.tick)
@@ -167,7 +170,7 @@ func (s *Store) fetched(f *flight, frame block.Frame, err error) {
 		s.counts.add(fetchedBytes, f.id.Len())
 	}
 	s.counts.add(fetchedWireBytes, wireBytes)
-	s.land(f, frame, true)
+	s.landThen(f, frame, true, func() {})
 }
 
 // pull lands the frames that one store sends. It returns true when the call ends, and false once that has gone
@@ -230,19 +233,40 @@ func (s *Store) landFrom(ctx context.Context, p *peer, flights []*flight, reques
 	if err != nil {
 		return err
 	}
-	return receive(stream, func(reply *pb.BlockReply) error {
-		heard(reply)
-		s.counts.add(peerBytes, len(reply.Frames))
-		frames, err := parseFrames(reply.Frames)
-		for _, frame := range frames {
-			if f := byID[frame.ID()]; f != nil && reply.Unchecked {
-				s.landThen(f, slices.Clone(frame), false, s.recheck.take(frame))
-			} else if f != nil {
-				s.land(f, slices.Clone(frame), false)
-			}
+	reply := &pb.BlockReply{}
+	frames := &wire.Frames{Message: reply, Field: pb.FramesField}
+	defer frames.Release()
+	for {
+		if err := stream.RecvMsg(frames); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-		return err
-	})
+		heard(reply)
+		s.counts.add(peerBytes, frames.Buffers.Len())
+		if err := s.landCopies(byID, frames.Buffers, reply.Unchecked); err != nil {
+			return err
+		}
+		frames.Release()
+	}
+}
+
+// landCopies is lent another store's frames, and lands them up to the first that is damaged.
+func (s *Store) landCopies(flights map[block.ID]*flight, frames mem.BufferSlice, unchecked bool) error {
+	for _, buffer := range frames {
+		frame, err := block.ParseWhole(buffer.ReadOnlyData())
+		if err != nil {
+			return err
+		}
+		if f, settled := flights[frame.ID()], func() {}; f != nil {
+			if unchecked {
+				settled = s.recheck.take(frame)
+			}
+			buffer.Ref()
+			s.landThen(f, buffer, false, settled)
+		}
+	}
+	return nil
 }
 
 // receive gives fn each reply of a stream, to its end.

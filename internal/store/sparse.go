@@ -82,12 +82,8 @@ func (s *Store) isHole(ctx context.Context, id block.ID, class pb.Class) (bool, 
 
 // readMap looks the block up in its map, if this store has that.
 func (s *Store) readMap(id block.ID) (hole, known bool, err error) {
-	var frame block.Frame
-	if e := s.hot.peek(id.Map()); e != nil {
-		frame = e.frame
-	} else if read, use, ok := s.disk.Get(id.Map()); ok {
-		frame = s.hot.add(read, use).frame
-	} else {
+	frame := s.ownFrame(id.Map())
+	if frame == nil {
 		return false, false, nil
 	}
 	scratch := wire.Buffers().Get(block.ScratchSize)

@@ -133,10 +133,7 @@ func (f Frame) Slow() bool { return f[encodingAt] == encodingZstd || f.Light() }
 // after it. The frame shares src's memory. The caller still has to see that
 // its ID is the one asked for.
 func Parse(src []byte) (f Frame, rest []byte, err error) {
-	if len(src) < HeaderSize {
-		return nil, nil, ErrDamaged
-	}
-	n := HeaderSize + int(binary.BigEndian.Uint32(src[encodingAt:])&(1<<24-1))
+	n := FrameLen(src)
 	if n > min(len(src), MaxFrameSize) || binary.BigEndian.Uint64(src) != xxh3.Hash(src[idAt:n]) {
 		return nil, nil, ErrDamaged
 	}
@@ -144,6 +141,23 @@ func Parse(src []byte) (f Frame, rest []byte, err error) {
 		return nil, nil, err
 	}
 	return Frame(src[:n:n]), src[n:], nil
+}
+
+// FrameLen returns the length that the frame at the start of src claims, which is at least a header's.
+func FrameLen(src []byte) int {
+	if len(src) < HeaderSize {
+		return HeaderSize
+	}
+	return HeaderSize + int(binary.BigEndian.Uint32(src[encodingAt:])&(1<<24-1))
+}
+
+// ParseWhole is Parse for bytes that must be just one frame.
+func ParseWhole(src []byte) (Frame, error) {
+	f, rest, err := Parse(src)
+	if len(rest) > 0 {
+		return nil, ErrDamaged
+	}
+	return f, err
 }
 
 // Checksum returns what binds the frame's ID, encoding and payload.

@@ -4,11 +4,13 @@ package memory
 
 import (
 	linked "container/list"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
+	"farsnap/internal/base/extent"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 )
@@ -36,8 +38,8 @@ type chunk struct {
 	queue   *queue
 	element *linked.Element
 
-	joint  *joint  // or nil
-	buffer *[]byte // that has its one frame, or nil if the collector owns the memory
+	joint  *joint     // or nil
+	buffer mem.Buffer // that has its one frame, or nil if the collector owns the memory
 	// users counts the cache, until it drops the chunk, and the readers of its frames. It rises only under
 	// Cache.mu and for a chunk in the index, so never again from zero.
 	users atomic.Int32
@@ -133,8 +135,9 @@ type Arrival struct {
 	Frames []block.Frame
 	// Size is the memory that they take, with the joint. It must never change, unless it is Lent.
 	Size int64
-	// Lent says that there is one frame, which must be copied to be kept.
-	Lent bool
+	// Lent says that there is one frame, which is only lent. It is copied, unless Buffer has just that frame.
+	Lent   bool
+	Buffer mem.Buffer
 
 	// Joint has the contents of the frames that are joined. It came as that segment of a feed.
 	Joint   block.Joint
@@ -167,13 +170,24 @@ func newChunk(a Arrival, t *Tally) *chunk {
 	switch {
 	case joined > 0 && !a.Lent:
 		c.joint = &joint{Joint: a.Joint, length: joined, joined: joined, start: position{a.Segment.Feed, a.Segment.From}, end: position{a.Segment.Feed, a.Segment.To}, unpacked: a.Unpacked}
-	case a.Lent && a.Size > minBuffer:
-		c.buffer = takeBuffer(len(a.Frames[0]))
-		c.slots[0].frame, c.bytes = append((*c.buffer)[:0], a.Frames[0]...), int64(len(*c.buffer))+slotCost
 	case a.Lent:
-		c.slots[0].frame = slices.Clone(a.Frames[0])
+		c.keep(a)
 	}
 	return c
+}
+
+// keep makes a lent frame the chunk's own.
+func (c *chunk) keep(a Arrival) {
+	buffer := a.Buffer
+	if buffer == nil {
+		buffer = extent.Copy(a.Frames[0])
+	} else {
+		buffer.Ref()
+	}
+	c.slots[0].frame, c.bytes = buffer.ReadOnlyData(), extent.Size(buffer)+slotCost
+	if buffer.Len() > extent.Small {
+		c.buffer = buffer
+	}
 }
 
 func (c *Cache) addLocked(added *chunk, finished bool) {
@@ -223,6 +237,6 @@ func (c *Cache) dropLocked(old *chunk) {
 // release ends one use of the chunk's frames.
 func (c *chunk) release() {
 	if c.users.Add(-1) == 0 && c.buffer != nil {
-		giveBuffer(c.buffer)
+		c.buffer.Free()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"farsnap/internal/base/extent"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 )
@@ -181,8 +182,8 @@ func (o *opening) seal(dst []byte, s *slot, effort block.Effort) block.Frame {
 
 func (c *Cache) lend(o *opening) {
 	defer c.close(o)
-	buffer := takeBuffer(block.MaxFrameSize)
-	defer giveBuffer(buffer)
+	buffer := extent.Pool.Get(block.MaxFrameSize)
+	defer extent.Pool.Put(buffer)
 	for i := range o.chunk.slots {
 		if s := &o.chunk.slots[i]; s.frame.Joined() {
 			o.chunk.joint.unpacked(o.seal((*buffer)[:0], s, block.Plain))

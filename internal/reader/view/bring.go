@@ -5,6 +5,8 @@ import (
 	"slices"
 	"weak"
 
+	"google.golang.org/grpc/mem"
+
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
 	"farsnap/internal/reader/memory"
@@ -47,8 +49,8 @@ func (h *Host) claim(ids []block.ID) []block.ID {
 
 // bring asks for blocks at their homes among the pin's workers, and then at the stores. It ends each claimed flight as its block lands.
 func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome, error) {
-	deliver := func(frame block.Frame) {
-		v.land(w, memory.Arrival{Frames: []block.Frame{frame}, Size: int64(len(frame)), Lent: true})
+	take := func(frame block.Frame, buffer mem.Buffer) {
+		v.land(w, memory.Arrival{Frames: []block.Frame{frame}, Size: int64(len(frame)), Lent: true, Buffer: buffer})
 		if w.took != nil {
 			w.took(frame)
 		}
@@ -56,6 +58,7 @@ func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome,
 			v.host.flights.end(frame.ID())
 		}
 	}
+	deliver := func(frame block.Frame) { take(frame, nil) }
 	if w.pooled = v.pool.Active() && !w.looksAhead(); w.pooled {
 		w.fromPeer = true
 		lacking := v.pool.Get(ctx, ids, v.hintWait(pool.Patience), deliver)
@@ -63,6 +66,7 @@ func (v *View) bring(ctx context.Context, w want, ids []block.ID) (site.Outcome,
 			return site.Outcome{Unasked: true}, nil
 		}
 	}
+	w.Buffered = func(frame mem.Buffer) { take(frame.ReadOnlyData(), frame) }
 	outcome, err := v.host.site.Read(ctx, w.Ask, ids, deliver)
 	if outcome.Marked {
 		v.budget.ReadsKept()

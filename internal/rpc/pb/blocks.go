@@ -15,6 +15,8 @@ const (
 	MaxCallBlocks = 8192
 	// FramesField is the number of the frames in BlockReply and StoreFrames.
 	FramesField = 1
+	// LinkFramesField is that of the frames in LinkReplies.
+	LinkFramesField = 2
 	// Heartbeat is the usual time between two beats of Heart.
 	Heartbeat = 500 * time.Millisecond
 	// LongestHeartbeat bounds how long a death can pass for load.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
@@ -75,20 +76,19 @@ func (c *call) run(ctx context.Context) error {
 	last := time.Now()
 	stream, err := open(pb.NewStoreClient(conn), ctx, c.request())
 	reply := &pb.BlockReply{}
-	lent := &wire.Lent{Message: reply, Field: pb.FramesField}
+	frames := &wire.Frames{Message: reply, Field: pb.FramesField}
 	for err == nil {
-		if err = stream.RecvMsg(lent); err == nil {
-			reply.Frames = lent.Bytes
+		if err = stream.RecvMsg(frames); err == nil {
 			if direct {
-				c.to.streams.received.Add(1 + uint64(len(reply.Frames)))
+				c.to.streams.received.Add(1 + uint64(frames.Buffers.Len()))
 			}
 			if credit != nil && reply.Credit > 0 {
 				credit.grant(int(reply.Credit))
 			}
-			last = c.noteProgress(reply, last)
-			err = c.take(reply)
+			last = c.noteProgress(reply, len(frames.Buffers), last)
+			err = c.take(reply, frames.Buffers)
 		}
-		lent.Release()
+		frames.Release()
 	}
 	if !errors.Is(err, io.EOF) {
 		return err
@@ -103,8 +103,8 @@ func (c *call) run(ctx context.Context) error {
 
 // noteProgress returns the time of the latest reply that was timed. Only those for which a job waits say
 // how loaded a store is, and only until it waits for the link.
-func (c *call) noteProgress(reply *pb.BlockReply, last time.Time) time.Time {
-	if c.cold.Load() || !c.awaited() || len(reply.Frames)+len(reply.Missing) == 0 && reply.ColdBytes == 0 {
+func (c *call) noteProgress(reply *pb.BlockReply, frames int, last time.Time) time.Time {
+	if c.cold.Load() || !c.awaited() || frames+len(reply.Missing) == 0 && reply.ColdBytes == 0 {
 		return last
 	}
 	c.idle.Store(0)
@@ -151,14 +151,18 @@ func (c *call) mayMove(idle time.Duration) bool {
 }
 
 // take handles one reply.
-func (c *call) take(reply *pb.BlockReply) error {
-	for i, rest := 0, reply.Frames; len(rest) > 0 && c.deliver != nil; i++ {
-		frame, after, err := block.Parse(rest)
+func (c *call) take(reply *pb.BlockReply, frames mem.BufferSlice) error {
+	for i, buffer := range frames {
+		frame, err := block.ParseWhole(buffer.ReadOnlyData())
 		if err != nil {
 			return err
 		}
-		if c.settle(frame.ID()) {
-			c.deliver(frame)
+		if c.deliver != nil && c.settle(frame.ID()) {
+			if c.ask.Buffered != nil {
+				c.ask.Buffered(buffer)
+			} else {
+				c.deliver(frame)
+			}
 			if c.ask.Signed != nil && i < len(reply.Proofs) {
 				c.ask.Signed(frame, reply.Proofs[i])
 			}
@@ -166,7 +170,6 @@ func (c *call) take(reply *pb.BlockReply) error {
 				c.delivered = append(c.delivered, frame.ID())
 			}
 		}
-		rest = after
 	}
 	if c.second {
 		if reply.StandsIn {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"farsnap/internal/base/monitor"
@@ -27,6 +28,8 @@ type Ask struct {
 	Arriving bool
 	// Awaited says that a job waits for a Read whose class is one of prefetch.
 	Awaited bool
+	// Buffered, if set, is called in place of a Read's deliver. It is lent a buffer that has just the frame, and so can keep that without a copy.
+	Buffered func(mem.Buffer)
 	// Signed, if set, is lent each frame of a Read after deliver, with a store's proof of it.
 	Signed func(frame block.Frame, proof []byte)
 	// Digests has that proof be the block.Digest of the frame's contents.

@@ -1,10 +1,22 @@
 package wire
 
 import (
+	"errors"
+
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"farsnap/internal/base/extent"
 )
+
+// buffers serves this package's connections. gRPC's default pool belongs to the program that imports us.
+var buffers = &extent.Pool
+
+// Buffers returns the pool behind this package's connections. Its buffers are not zeroed.
+func Buffers() mem.BufferPool { return buffers }
+
+var errMalformed = errors.New("a message is malformed; run the same release at both ends")
 
 // Encoded is a message that gives its own protobuf encoding, so that large
 // fields are sent from where they lie. The bytes must never change afterwards.
@@ -45,7 +57,7 @@ func (l *Lent) Release() {
 
 func (l *Lent) unmarshal(data mem.BufferSlice) error {
 	l.Release()
-	l.buffer = data.MaterializeToBuffer(&buffers)
+	l.buffer = data.MaterializeToBuffer(buffers)
 	var others []byte
 	for rest := l.buffer.ReadOnlyData(); len(rest) > 0; {
 		number, kind, n := protowire.ConsumeField(rest)
@@ -63,7 +75,7 @@ func (l *Lent) unmarshal(data mem.BufferSlice) error {
 	return proto.Unmarshal(others, l.Message)
 }
 
-// codec is protobuf on this package's pool, with short cuts for Encoded and Lent messages.
+// codec is protobuf on this package's pool, with short cuts for Encoded, Lent and Frames.
 type codec struct{}
 
 func (codec) Name() string { return "proto" }
@@ -82,14 +94,19 @@ func (codec) Marshal(message any) (mem.BufferSlice, error) {
 	if _, err := options.MarshalAppend((*buffer)[:0], m); err != nil {
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, &buffers)}, nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, buffers)}, nil
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, message any) error {
-	if lent, ok := message.(*Lent); ok {
-		return lent.unmarshal(data)
+	switch m := message.(type) {
+	case *Lent:
+		return m.unmarshal(data)
+	case *Frames:
+		r := data.Reader()
+		defer r.Close()
+		return m.readFrom(r, data.Len())
 	}
-	buffer := data.MaterializeToBuffer(&buffers)
+	buffer := data.MaterializeToBuffer(buffers)
 	defer buffer.Free()
 	return proto.Unmarshal(buffer.ReadOnlyData(), message.(proto.Message))
 }

@@ -65,7 +65,7 @@ func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOpti
 		grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithWriteBufferSize(bufferSize),
 		grpc.WithReadBufferSize(0), // the socket has one
-		experimental.WithBufferPool(&buffers),
+		experimental.WithBufferPool(buffers),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.ForceCodecV2(codec{})),
 	}, extra...)...)
 }

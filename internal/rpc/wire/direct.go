@@ -51,6 +51,7 @@ const (
 // records is either end of a direct connection. One goroutine at a time may read.
 type records struct {
 	conn     secured
+	header   [recordHeaderSize]byte
 	extended time.Time // when the read deadline last moved
 	flowing  func()    // unless nil, Direct.Flowing
 	flowed   time.Time // when that was last called
@@ -77,26 +78,35 @@ func (r *records) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// read returns the next record that isn't a heartbeat. The caller frees the body.
-func (r *records) read() (kind byte, body mem.Buffer, err error) {
-	var header [recordHeaderSize]byte
+// next returns the header of the next record that isn't a heartbeat. The caller must read its body.
+func (r *records) next() (kind byte, length int, err error) {
 	for {
-		if _, err := io.ReadFull(r, header[:]); err != nil {
-			return 0, nil, err
+		if _, err := io.ReadFull(r, r.header[:]); err != nil {
+			return 0, 0, err
 		}
-		length := binary.BigEndian.Uint32(header[1:])
+		kind, length := r.header[0], binary.BigEndian.Uint32(r.header[1:])
 		if length > MaxMessageSize {
-			return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", length, MaxMessageSize)
+			return 0, 0, fmt.Errorf("a message of %d bytes is over the limit of %d", length, MaxMessageSize)
+		} else if kind != kindHeartbeat || length > 0 {
+			return kind, int(length), nil
 		}
-		buffer := buffers.Get(int(length))
-		if _, err := io.ReadFull(r, *buffer); err != nil {
-			return 0, nil, err
-		}
-		if header[0] != kindHeartbeat {
-			return header[0], mem.NewBuffer(buffer, &buffers), nil
-		}
-		buffers.Put(buffer)
 	}
+}
+
+// body reads that of the record which next has found. The caller frees it.
+func (r *records) body(length int) (mem.Buffer, error) {
+	buffer := buffers.Get(length)
+	_, err := io.ReadFull(r, *buffer)
+	return mem.NewBuffer(buffer, buffers), err
+}
+
+// read returns the next record, with its body.
+func (r *records) read() (kind byte, body mem.Buffer, err error) {
+	kind, length, err := r.next()
+	if err == nil {
+		body, err = r.body(length)
+	}
+	return kind, body, err
 }
 
 // record returns the buffers of one.

@@ -211,7 +211,17 @@ func (c *clientCall) RecvMsg(message any) error {
 
 // receive takes a message, if one is wanted, or the end of the call.
 func (c *clientCall) receive(message any) error {
-	kind, body, err := c.records.read()
+	kind, length, err := c.records.next()
+	if err != nil {
+		return lost(c.ctx, err)
+	}
+	if frames, ok := message.(*Frames); ok && kind == kindMessage {
+		if err := frames.readFrom(c.records, length); err != nil {
+			return lost(c.ctx, err)
+		}
+		return nil
+	}
+	body, err := c.records.body(length)
 	if err != nil {
 		return lost(c.ctx, err)
 	}

@@ -66,7 +66,7 @@ func (id *Identity) NewServer() *Server {
 		grpc.ReadBufferSize(0), // the socket has one
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
-		experimental.BufferPool(&buffers),
+		experimental.BufferPool(buffers),
 		grpc.WaitForHandlers(true),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {

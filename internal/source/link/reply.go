@@ -13,9 +13,6 @@ import (
 	"farsnap/internal/source/driver"
 )
 
-// framesField is the number of the frames field in pb.LinkReplies.
-const framesField = 2
-
 // errSame stands in for a frame whose contents the store has already.
 var errSame = errors.New("the block has the request's digest")
 
@@ -57,7 +54,7 @@ func (rs replies) Buffers() mem.BufferSlice {
 		switch {
 		case r.err == nil:
 			rest.Tickets = append(rest.Tickets, r.ticket)
-			header := protowire.AppendVarint(protowire.AppendTag(nil, framesField, protowire.BytesType), uint64(r.frame.Len()))
+			header := protowire.AppendVarint(protowire.AppendTag(nil, pb.LinkFramesField, protowire.BytesType), uint64(r.frame.Len()))
 			encoded = append(encoded, mem.SliceBuffer(header), r.frame)
 		case errors.Is(r.err, driver.ErrGone):
 			rest.Gone = append(rest.Gone, r.ticket)

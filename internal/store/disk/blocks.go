@@ -3,7 +3,7 @@ package disk
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
 )
@@ -33,36 +33,40 @@ func (d *Disk) Lacks(id block.ID) bool {
 
 // Get returns a checked frame. One that is damaged is dropped. One that only can't be read
 // stays listed, until it can or a Put replaces it.
-func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) { return d.GetInto(nil, id) }
-
-// GetInto is Get, with the frame in buf if that has room.
-func (d *Disk) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
-	frame, use, _ := d.get(vfs.File.ReadAt, buf, id)
+func (d *Disk) Get(id block.ID) (block.Frame, Use, bool) {
+	frame, use, _ := d.get(into(nil), id)
 	return frame, use, frame != nil
+}
+
+// Lend is Get, with the frame in a buffer that the caller frees. It returns nil if there is none.
+func (d *Disk) Lend(id block.ID, way Way) (mem.Buffer, Use) {
+	l := loan{way: way}
+	frame, use, _ := d.get(l.read, id)
+	return l.buffer(frame), use
 }
 
 // Check is Get for an audit, from the device itself. Without a frame, bad tells one that is damaged or unreadable from one that was evicted.
 func (d *Disk) Check(id block.ID) (_ block.Frame, bad bool) {
-	frame, _, bad := d.get(readDevice, nil, id)
+	frame, _, bad := d.get(fromDevice(nil), id)
 	return frame, bad
 }
 
-func (d *Disk) get(by reader, buf []byte, id block.ID) (_ block.Frame, _ Use, bad bool) {
-	frame, at, bad := d.getStored(by, buf, id)
+func (d *Disk) get(by reader, id block.ID) (_ block.Frame, _ Use, bad bool) {
+	frame, at, bad := d.getStored(by, id)
 	if _, isEcho := frame.Basis(); isEcho {
-		frame, bad = d.resolve(by, buf, frame, at)
+		frame, bad = d.resolve(by, frame, at)
 	}
 	return frame, at.use, bad
 }
 
 // getStored is get, but returns an echo as it is.
-func (d *Disk) getStored(by reader, buf []byte, id block.ID) (_ block.Frame, _ location, bad bool) {
+func (d *Disk) getStored(by reader, id block.ID) (_ block.Frame, _ location, bad bool) {
 	for {
 		at, seg, ok := d.locate(id)
 		if !ok {
 			return nil, location{}, bad
 		}
-		frame, err := d.readBy(by, buf, seg, id, at)
+		frame, err := d.readBy(by, seg, id, at)
 		if err == nil {
 			return frame, at, false
 		}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 )
@@ -51,11 +49,11 @@ func (d *Disk) findEchoes(ids []block.ID) (_ map[block.ID]block.Frame, gone []bl
 			continue
 		}
 		for _, basis := range d.basesFor(id, others[id.Stub]) {
-			if own, _, _ = d.getStored(vfs.File.ReadAt, own, id); own == nil {
+			if own, _, _ = d.getStored(into(own), id); own == nil {
 				gone = append(gone, id)
 				break
 			}
-			theirs, _, _ = d.getStored(vfs.File.ReadAt, theirs, basis)
+			theirs, _, _ = d.getStored(into(theirs), basis)
 			if len(own) <= echoedFrame || theirs == nil {
 				continue
 			} else if echo := own.Echo(theirs); echo != nil {
@@ -102,7 +100,7 @@ func (d *Disk) basisOf(id block.ID) (_ block.ID, isEcho bool) {
 	if at, _, ok := d.locate(id); !ok || at.length != block.EchoSize {
 		return block.ID{}, false
 	}
-	frame, _, _ := d.getStored(vfs.File.ReadAt, nil, id)
+	frame, _, _ := d.getStored(into(nil), id)
 	return frame.Basis()
 }
 
@@ -121,7 +119,7 @@ func (d *Disk) sortRowsLocked(all *label, fresh map[block.ID]block.Frame) (whole
 		if r.length != block.EchoSize || !mayEcho(r.id) {
 			continue
 		}
-		frame, _, _ := d.getStored(vfs.File.ReadAt, nil, r.id)
+		frame, _, _ := d.getStored(into(nil), r.id)
 		id, isEcho := frame.Basis()
 		if basis, ok := d.basisRow(id); isEcho && ok {
 			bases[r.id], isBasis[id] = basis, true
@@ -169,10 +167,10 @@ func (d *Disk) carryEvacuatedLocked(writes []write) error {
 }
 
 // resolve returns the frame that an echo stands for. An echo that has lost its basis is dropped.
-func (d *Disk) resolve(by reader, buf []byte, echo block.Frame, at location) (_ block.Frame, bad bool) {
-	echo = slices.Clone(echo) // It may lie in buf.
+func (d *Disk) resolve(by reader, echo block.Frame, at location) (_ block.Frame, bad bool) {
+	echo = slices.Clone(echo) // The reader may use its memory again.
 	id, _ := echo.Basis()
-	basis, _, _ := d.getStored(by, buf, id)
+	basis, _, _ := d.getStored(by, id)
 	if basis == nil && !d.Lacks(id) {
 		return nil, true
 	} else if basis != nil {

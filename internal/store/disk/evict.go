@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"farsnap/internal/model/block"
 )
 
@@ -198,7 +196,7 @@ func (d *Disk) move(residents []resident, pressed bool) (stays error) {
 	for _, r := range residents {
 		if r.to == pools {
 			continue
-		} else if frame, _, _ := d.getStored(vfs.File.ReadAt, nil, r.id); frame != nil {
+		} else if frame, _, _ := d.getStored(into(nil), r.id); frame != nil {
 			if err := movers[r.to].add(d.carry[r.to], write{frame: frame, use: Use{Job: r.at.use.Job}}); err != nil {
 				return err
 			}

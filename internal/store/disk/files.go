@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 	"unsafe"
 
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/durable"
-	"farsnap/internal/model/block"
 )
 
 // alignment is what O_DIRECT asks of buffers, offsets and lengths.
@@ -61,22 +59,6 @@ func bypassCache(f vfs.File) {
 	if fd := f.Fd(); fd != vfs.InvalidFd {
 		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
 	}
-}
-
-var deviceBuffers = sync.Pool{New: func() any { return new(alignedBuffer(block.MaxFrameSize + alignment)) }}
-
-// readDevice reads a frame past the page cache, which may have a sound copy of what is damaged.
-func readDevice(f vfs.File, buf []byte, offset int64) (int, error) {
-	pages, skip := deviceBuffers.Get().(*[]byte), int(offset%alignment)
-	defer deviceBuffers.Put(pages)
-	bypassCache(f)
-	n, err := f.ReadAt((*pages)[:alignUp(skip+len(buf))], offset-int64(skip))
-	if n%alignment != 0 { // ReadAt has tried on from there, which O_DIRECT may refuse.
-		err = io.EOF
-	} else if durable.IsReadError(err) { // Or repair would find the cached copy sound, and write nothing.
-		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}
-	return copy(buf, (*pages)[skip:max(n, skip)]), err
 }
 
 // alignedBuffer returns an empty buffer with room for n bytes and their padding.

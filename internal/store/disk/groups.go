@@ -29,8 +29,8 @@ type digests [place.Groups]struct {
 
 func (all *digests) of(g place.Group) Digest { return Digest{all[g].count.Load(), all[g].sum.Load()} }
 
-// extent is how many blocks the index lists in a segment, and how far into it any has reached.
-type extent struct{ blocks, end uint32 }
+// reach is how many blocks the index lists in a segment, and how far into it any has reached.
+type reach struct{ blocks, end uint32 }
 
 func groupKey(prefix byte, g place.Group) []byte {
 	return binary.BigEndian.AppendUint16(append(make([]byte, 0, 3+block.IDSize), prefix), uint16(g))
@@ -60,11 +60,11 @@ func (x *index) relocate(moves []relocation) {
 			}
 			if m.from.exists() {
 				e := x.extents[m.from.salt]
-				x.extents[m.from.salt], salts[m.from.salt] = extent{e.blocks - 1, e.end}, true
+				x.extents[m.from.salt], salts[m.from.salt] = reach{e.blocks - 1, e.end}, true
 			}
 			if m.to.exists() {
 				e := x.extents[m.to.salt]
-				x.extents[m.to.salt], salts[m.to.salt] = extent{e.blocks + 1, max(e.end, m.to.offset+m.to.length)}, true
+				x.extents[m.to.salt], salts[m.to.salt] = reach{e.blocks + 1, max(e.end, m.to.offset+m.to.length)}, true
 				_ = b.Set(blockKey(m.id), m.to.encode(), nil)
 			}
 			if m.to.exists() && !m.from.exists() {
@@ -158,7 +158,7 @@ func (x *index) loadGroups() {
 			x.setDigest(place.Group(binary.BigEndian.Uint16(key)), Digest{count, sum})
 		})
 		x.scanCounted(extentPrefix, 8, func(key []byte, blocks uint32, end uint64) {
-			x.extents[binary.BigEndian.Uint64(key)] = extent{blocks, uint32(end)}
+			x.extents[binary.BigEndian.Uint64(key)] = reach{blocks, uint32(end)}
 		})
 		return
 	}

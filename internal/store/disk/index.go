@@ -21,7 +21,7 @@ const (
 	blockPrefix         = 'b' // ID -> location
 	claimPrefix         = 'c' // ID, claim -> the length at which the frame is counted
 	digestPrefix        = 'd' // group -> Digest
-	extentPrefix        = 'e' // salt -> extent
+	extentPrefix        = 'e' // salt -> reach
 	memberPrefix        = 'g' // group, ID -> nothing
 	groupedKey          = 'v' // -> place.Grouping; present once the last three are made
 	labelledBytesKey    = 't' // -> the size of all labelled frames
@@ -102,13 +102,13 @@ type index struct {
 	broken  atomic.Pointer[error]
 	changed atomic.Bool // since the last save began
 	digests *digests
-	extents map[uint64]extent // by salt; guarded by Disk.editMu
+	extents map[uint64]reach // by salt; guarded by Disk.editMu
 
 	misgrouped bool // it was found with the groups of another build
 }
 
 func openIndex(fs vfs.FS, dir string) (*index, error) {
-	x := &index{digests: new(digests), extents: map[uint64]extent{}}
+	x := &index{digests: new(digests), extents: map[uint64]reach{}}
 	opts := &pebble.Options{
 		FS: fs, CacheSize: indexCacheSize, FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize: memTableSize, MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,

@@ -85,8 +85,8 @@ func (d *Disk) readsAt(buf []byte, id block.ID, at location) (_ []byte, ok bool)
 			return frame, true
 		}
 	}
-	buf, _, ok = d.GetInto(buf, id)
-	return buf, ok
+	buf, _, _ = d.get(into(buf), id)
+	return buf, buf != nil
 }
 
 func (d *Disk) label(claim Claim, ids []block.ID, echoes map[block.ID]block.Frame, terms Terms) (missing []block.ID, err error) {

@@ -31,7 +31,7 @@ func (d *Disk) scrubSegment(seg *segment) {
 	var buf []byte
 	for _, r := range rows {
 		if began := time.Now(); d.isAt(seg, r) {
-			buf, _, _ = d.get(readDevice, buf, r.id)
+			buf, _, _ = d.get(fromDevice(buf), r.id)
 			if listed++; !monitor.Sleep(d.ctx, scrubRest*time.Since(began)) {
 				return
 			}
@@ -43,7 +43,7 @@ func (d *Disk) scrubSegment(seg *segment) {
 	if unseen && d.space.writerOf(seg) == nil {
 		d.eachListing(func(id block.ID, at location) {
 			if at.salt == seg.salt {
-				buf, _, _ = d.get(readDevice, buf, id)
+				buf, _, _ = d.get(fromDevice(buf), id)
 			}
 		})
 	}

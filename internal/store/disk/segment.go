@@ -6,10 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"farsnap/internal/model/block"
@@ -92,13 +90,12 @@ func (s *segment) locationOf(r row, use Use) location {
 	return location{salt: s.salt, offset: r.offset, length: r.length, use: use}
 }
 
+// read returns a frame in buf, if that has room.
 func (d *Disk) read(buf []byte, seg *segment, id block.ID, at location) (block.Frame, error) {
-	return d.readBy(vfs.File.ReadAt, buf, seg, id, at)
+	return d.readBy(into(buf), seg, id, at)
 }
 
-type reader func(f vfs.File, buf []byte, offset int64) (int, error)
-
-func (d *Disk) readBy(readAt reader, buf []byte, seg *segment, id block.ID, at location) (block.Frame, error) {
+func (d *Disk) readBy(read reader, seg *segment, id block.ID, at location) (block.Frame, error) {
 	defer d.reads.end(d.reads.begin())
 	f, err := d.opts.FS.Open(d.path(seg.name()))
 	if err != nil {
@@ -106,12 +103,11 @@ func (d *Disk) readBy(readAt reader, buf []byte, seg *segment, id block.ID, at l
 	}
 	defer f.Close()
 	length := int(min(at.length, block.MaxFrameSize))
-	buf = slices.Grow(buf[:0], length)[:length]
-	n, err := readAt(f, buf, int64(at.offset))
-	if n < len(buf) {
-		n, err = readAt(f, buf, int64(at.offset)) // One passing error shouldn't cost the frame.
+	buf, err := read(f, int64(at.offset), length)
+	if len(buf) < length {
+		buf, err = read(f, int64(at.offset), length) // One passing error shouldn't cost the frame.
 	}
-	if n < len(buf) {
+	if len(buf) < length {
 		return nil, err
 	}
 	frame, _, err := block.Parse(buf)

@@ -85,7 +85,7 @@ func (s *shelf) fill(ids []block.ID) []block.ID {
 
 func (s *shelf) unreadable(ids []block.ID) []block.ID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id block.ID) bool {
-		frame, _, ok := s.GetInto(nil, id)
+		frame, _, ok := s.Get(id)
 		require.True(s.t, !ok || bytes.Equal(frameOf(id), frame))
 		return ok
 	})

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
+
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/place"
@@ -22,6 +23,7 @@ func (b *bay) mayHave(g place.Group) bool {
 // finding is a disk's answer about one block.
 type finding struct {
 	frame   block.Frame
+	buffer  mem.Buffer
 	use     Use
 	ok, bad bool
 }
@@ -59,30 +61,18 @@ func (s *Set) Lacks(id block.ID) bool {
 }
 
 // Get is Disk.Get.
-func (s *Set) Get(id block.ID) (block.Frame, Use, bool) { return s.getInto(nil, id) }
-
-func (s *Set) getInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
-	f := s.find(id, func(d *Disk) (f finding) { f.frame, f.use, f.ok = d.GetInto(buf, id); return f })
+func (s *Set) Get(id block.ID) (block.Frame, Use, bool) {
+	f := s.find(id, func(d *Disk) (f finding) { f.frame, f.use, f.ok = d.Get(id); return f })
 	return f.frame, f.use, f.ok
 }
 
-var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// GetInto is Disk.GetInto.
-func (s *Set) GetInto(buf []byte, id block.ID) (block.Frame, Use, bool) {
-	if s.alone {
-		return s.getInto(buf, id)
-	}
-	// A read that was left behind may fill its buffer at any time, so it can't have the caller's.
-	f := s.find(id, func(d *Disk) (f finding) {
-		f.frame, f.use, f.ok = d.GetInto(*frameBuffers.Get().(*[]byte), id)
-		return f
+// Lend is Disk.Lend. A read that is left behind keeps its buffer.
+func (s *Set) Lend(id block.ID, way Way) (mem.Buffer, Use) {
+	f := s.find(id, func(d *Disk) finding {
+		buffer, use := d.Lend(id, way)
+		return finding{buffer: buffer, use: use, ok: buffer != nil}
 	})
-	if !f.ok {
-		return nil, Use{}, false
-	}
-	defer frameBuffers.Put((*[]byte)(&f.frame))
-	return append(buf[:0], f.frame...), f.use, true
+	return f.buffer, f.use
 }
 
 // Check is Disk.Check. A block that may be on a disk which is out of use counts as unreadable.

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/fair"
@@ -45,7 +47,7 @@ type Fetch struct {
 	client *Client
 	id     block.ID
 	ticket uint64
-	done   func(block.Frame, error)
+	done   func(mem.Buffer, error)
 	terms  Terms
 	// These two are set before done is called.
 	wireBytes int
@@ -145,7 +147,13 @@ func (c *Client) Close() error {
 // is its to keep, or with ErrGone or ErrSourceRead. Calls come from several
 // goroutines with no lock held. While they block, the source sends this store less.
 func (c *Client) Fetch(id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
-	return c.FetchUnless(Terms{}, id, class, job, done)
+	return c.FetchUnless(Terms{}, id, class, job, func(frame mem.Buffer, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(frame.ReadOnlyData(), nil)
+		}
+	})
 }
 
 // Terms say what will do in place of a frame from the source.
@@ -158,8 +166,8 @@ type Terms struct {
 	Missed *block.ID
 }
 
-// FetchUnless is Fetch, but sends nothing if the terms can be met without.
-func (c *Client) FetchUnless(terms Terms, id block.ID, class pb.Class, job string, done func(block.Frame, error)) *Fetch {
+// FetchUnless is Fetch, but sends nothing if the terms can be met without. Done is handed the frame's buffer, to free.
+func (c *Client) FetchUnless(terms Terms, id block.ID, class pb.Class, job string, done func(mem.Buffer, error)) *Fetch {
 	f := &Fetch{client: c, id: id, done: done, terms: terms, class: pb.BlockClass(class), job: pb.LinkName(job)}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/lab/wan"
 	"farsnap/internal/model/block"
@@ -96,13 +97,13 @@ func TestALightFrameIsCheckedAndHandedOnAsItCame(t *testing.T) {
 	id, data := block.ID{Stub: tree.Stub{Size: 2 * block.SharedFile}}, make([]byte, block.Size)
 	_, _ = rand.Read(data[:200])
 	var stored block.Frame
-	c.asked[1] = &Fetch{id: id, ticket: 1, done: func(frame block.Frame, _ error) { stored = frame }}
+	c.asked[1] = &Fetch{id: id, ticket: 1, done: func(frame mem.Buffer, _ error) { stored = frame.ReadOnlyData() }}
 	sent := block.Seal(nil, id, data, block.Light)
 	damaged := bytes.Clone(sent)
 	damaged[len(damaged)-1]++
-	require.ErrorIs(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{damaged}}), block.ErrDamaged)
+	require.ErrorIs(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}}, mem.BufferSlice{mem.SliceBuffer(damaged)}), block.ErrDamaged)
 	require.Nil(t, stored)
-	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}, Frames: [][]byte{bytes.Clone(sent)}}))
+	require.NoError(t, c.deliver(&pb.LinkReplies{Tickets: []uint64{1}}, mem.BufferSlice{mem.SliceBuffer(bytes.Clone(sent))}))
 	assert.Equal(t, sent, stored)
 	assert.Less(t, len(stored), 1000, "a nearly empty block takes little room")
 }

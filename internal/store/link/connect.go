@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
@@ -150,28 +151,30 @@ func (m *machine) sendAsks(ctx context.Context, stream pb.Link_AskClient, sessio
 // receive runs one lane.
 func (m *machine) receive(stream pb.Link_CarryClient, join *pb.LinkReceipt) error {
 	_ = stream.Send(join) // when a Send fails, Recv says why
+	batch := &pb.LinkReplies{}
+	frames := &wire.Frames{Message: batch, Field: pb.LinkFramesField}
 	for {
-		batch, err := stream.Recv()
-		if err != nil {
+		if err := stream.RecvMsg(frames); err != nil {
 			return err
 		}
 		_ = stream.Send(&pb.LinkReceipt{})
 		m.batches.Add(1)
 		m.delivered.Store(new(time.Now()))
-		if err := m.deliver(batch); err != nil {
+		if err := m.deliver(batch, frames.Buffers); err != nil {
 			return err
 		}
+		frames.Release()
 	}
 }
 
 // deliver ends the fetches that a batch answers. If any of it is damaged it
 // ends none, and the next session asks for them again.
-func (m *machine) deliver(batch *pb.LinkReplies) error {
-	if len(batch.Frames) != len(batch.Tickets) {
-		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(batch.Frames), len(batch.Tickets))
+func (m *machine) deliver(batch *pb.LinkReplies, frames mem.BufferSlice) error {
+	if len(frames) != len(batch.Tickets) {
+		return fmt.Errorf("%w: %d frames for %d tickets", block.ErrDamaged, len(frames), len(batch.Tickets))
 	}
-	for _, data := range batch.Frames {
-		if _, rest, err := block.Parse(data); err != nil || len(rest) > 0 {
+	for _, frame := range frames {
+		if _, err := block.ParseWhole(frame.ReadOnlyData()); err != nil {
 			return fmt.Errorf("%w from the source", block.ErrDamaged)
 		}
 	}
@@ -179,16 +182,17 @@ func (m *machine) deliver(batch *pb.LinkReplies) error {
 	if err != nil || len(referrals) != len(batch.Referred) {
 		return fmt.Errorf("%w: a referral from the source", block.ErrDamaged)
 	}
-	fetches, err := m.claim(batch)
+	fetches, err := m.claim(batch, frames)
 	for i, f := range fetches {
 		switch {
 		case f == nil:
-		case i < len(batch.Frames):
-			f.wireBytes = len(batch.Frames[i])
-			f.done(batch.Frames[i], nil)
-		case i < len(batch.Frames)+len(batch.Same):
-			f.done(f.terms.Candidate.Confirmed(), nil)
-		case i < len(batch.Frames)+len(batch.Same)+len(batch.Gone):
+		case i < len(frames):
+			f.wireBytes = frames[i].Len()
+			frames[i].Ref()
+			f.done(frames[i], nil)
+		case i < len(frames)+len(batch.Same):
+			f.done(mem.SliceBuffer(f.terms.Candidate.Confirmed()), nil)
+		case i < len(frames)+len(batch.Same)+len(batch.Gone):
 			f.done(nil, ErrGone)
 		case i >= len(fetches)-len(referrals):
 			f.referral = &referrals[i-(len(fetches)-len(referrals))]
@@ -201,11 +205,11 @@ func (m *machine) deliver(batch *pb.LinkReplies) error {
 }
 
 // claim returns the fetch of each ticket in the batch, or nil for one that has ended.
-func (m *machine) claim(batch *pb.LinkReplies) ([]*Fetch, error) {
+func (m *machine) claim(batch *pb.LinkReplies, frames mem.BufferSlice) ([]*Fetch, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i, ticket := range batch.Tickets {
-		if f, got := m.asked[ticket], block.Frame(batch.Frames[i]).ID(); f != nil && f.id != got {
+		if f, got := m.asked[ticket], block.Frame(frames[i].ReadOnlyData()).ID(); f != nil && f.id != got {
 			return nil, fmt.Errorf("%w: the source sent %v for %v", block.ErrDamaged, got, f.id)
 		}
 	}

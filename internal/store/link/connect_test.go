@@ -25,11 +25,11 @@ type idleLane struct {
 
 func (idleLane) Send(*pb.LinkReceipt) error { return nil }
 
-func (l idleLane) Recv() (*pb.LinkReplies, error) {
+func (l idleLane) RecvMsg(any) error {
 	l.open.Add(1)
 	defer l.open.Add(-1)
 	<-l.ctx.Done()
-	return nil, l.ctx.Err()
+	return l.ctx.Err()
 }
 
 func TestLanesOpenOnALinkThatIsTooSlowForAllAtOnce(t *testing.T) {

@@ -54,7 +54,7 @@ func TestADoubtedBlockGoesRoundUntilOneMachineIsSure(t *testing.T) {
 	answer := func(replies *pb.LinkReplies) *machine {
 		m := f.machine
 		require.Equal(t, []uint64{f.ticket}, m.nextBatch().Asks[0].Tickets)
-		require.NoError(t, m.deliver(replies))
+		require.NoError(t, m.deliver(replies, nil))
 		return m
 	}
 	tried := map[*machine]bool{}
@@ -82,7 +82,7 @@ func TestOneMachinesErrorCountsOnlyOnceTheOthersHaveTried(t *testing.T) {
 		if tried[m] = true; m == taker {
 			replies = &pb.LinkReplies{Failed: replies.Doubted}
 		}
-		require.NoError(t, m.deliver(replies))
+		require.NoError(t, m.deliver(replies, nil))
 		m.circulateLocked()
 	}
 	assert.Len(t, tried, 3)
