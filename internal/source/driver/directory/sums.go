@@ -213,6 +213,9 @@ func (r *summedReader) ReadAt(p []byte, offset int64) (n int, err error) {
 		}
 		start := at - at%block.Size
 		data := buffer[:min(block.Size, r.record.Size-start)]
+		if at == start && len(p)-n >= len(data) {
+			data = p[n:][:len(data)] // A whole block needs no copy.
+		}
 		if _, err := r.Reader.ReadAt(data, start); err != nil {
 			return 0, err
 		}
