@@ -19,8 +19,8 @@ const (
 	// machines' bandwidth, and don't grow as workers times stores.
 	sharedRate  = 8 << 20
 	sharedBurst = 16 << 20
-	// maxDirect bounds the direct calls to one store.
-	maxDirect = 8
+	// maxDirect bounds the direct calls to one store. A stream has several under way.
+	maxDirect = 32
 )
 
 // streams moves the calls of fast streams and fills to direct connections, which cost both ends less CPU.
