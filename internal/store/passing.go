@@ -1,7 +1,9 @@
 package store
 
 import (
+	"hash/maphash"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/mem"
@@ -18,9 +20,27 @@ var unpacking = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
 // passes reports whether the call's blocks are unlikely to be wanted again soon: it is a stream's, or a random read.
 func (c *call) passes() bool { return c.class == pb.Class_CLASS_AHEAD || c.part.Length > 0 }
 
+// passed has a mark for each block that a stream has lately read from the disk: roughly the last 250 GB.
+// Most are never read again, and the page cache would cost more than sending them does.
+var (
+	passed     [1 << 20]atomic.Uint32
+	passedSeed = maphash.MakeSeed()
+)
+
+// passesAgain notes a block, and reports whether it has come before. A wrong answer costs only time.
+func passesAgain(id block.ID) bool {
+	hash := maphash.Comparable(passedSeed, id)
+	mark := uint32(hash>>32) | 1
+	return passed[hash%uint64(len(passed))].Swap(mark) == mark
+}
+
 // answerInPassing answers from the disk. Only a block that several jobs read goes into the hot cache.
 func (c *call) answerInPassing(id block.ID, expected int) (found bool) {
-	frame, use := c.s.disk.Lend(id, disk.Cached)
+	way := disk.Cached
+	if c.part.Length == 0 && !passesAgain(id) {
+		way = disk.Direct
+	}
+	frame, use := c.s.disk.Lend(id, way)
 	if frame == nil {
 		return false
 	}
