@@ -69,8 +69,9 @@ type readingList struct {
 	ragged  bool // reports have cut some segments short
 
 	fronts     map[uint64]front // by view
-	coldUntil  time.Time        // its fronts count as waiting for the source
-	challenged time.Time        // when a follower last became a front beside live ones
+	takings    takings
+	coldUntil  time.Time // its fronts count as waiting for the source
+	challenged time.Time // when a follower last became a front beside live ones
 	grew       time.Time
 	reading    uint64        // as in pb.PathReport
 	readingBy  uint64        // the view that said so
@@ -90,6 +91,7 @@ func (l *readingList) notify() {
 
 // leave ends a view's lead, if it has one. Its followers needn't wait for its lease to end.
 func (l *readingList) leave(view uint64) {
+	l.takings.drop(view)
 	if _, leads := l.fronts[view]; leads {
 		delete(l.fronts, view)
 		l.notify()
@@ -203,6 +205,8 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 
 func (l *readingList) isCold(now time.Time) bool { return now.Before(l.coldUntil) }
 
+func (l *readingList) racers() int { return min(racingFronts, 1+int(l.crowd)/viewsPerFront) }
+
 // lead decides whether a view that has just reported is a front. One that extended the
 // list always is: the one furthest ahead counts.
 func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time.Time) bool {
@@ -212,7 +216,7 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time
 	for _, f := range l.fronts {
 		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
 	}
-	wanted := len(l.fronts) < min(racingFronts, 1+int(l.crowd)/viewsPerFront) && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
+	wanted := len(l.fronts) < l.racers() && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0

@@ -27,6 +27,8 @@ const (
 	Strays = 8
 	// ProvenHits is how many of a list's blocks a second view must read for it to be worth keeping.
 	ProvenHits = 2 * Strays
+	// MaxRegions is the most regions in one report.
+	MaxRegions = 8
 	// FrontLease is how long a front may be silent before its list stops being live.
 	FrontLease = 600 * time.Millisecond
 )

@@ -6,6 +6,7 @@ import (
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/list"
+	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -43,7 +44,11 @@ type reports struct {
 	failed   bool      // the last report got no answer, so no read waits for the next
 	offered  bool      // it has offered to extend the list with its path
 
+	taken  []uint64 // as in pb.ListPlace
+	taking bool     // it has a region to report
+
 	// These are as in pb.PathReport.
+	regions  []uint64
 	skipped  uint32
 	parallel bool
 }
@@ -94,11 +99,23 @@ func (f *Follower) NextReport(now time.Time) (at time.Time, due bool) {
 		return at, false
 	case !r.front:
 		return r.next, f.lost()
-	case len(f.path) > 0 && !r.offered || f.crowd > 1 && r.reading != f.reading(now):
+	case len(f.path) > 0 && !r.offered, f.crowd > 1 && (r.taking || r.reading != f.reading(now)):
 		return r.next, true
 	}
 	busy := now.Sub(f.lastSmall) < frontLinger*r.slowness || f.planning(now)
 	return r.last.Add(maxGap * r.slowness), f.crowd > 1 && busy // A heartbeat.
+}
+
+// Takes notes that the view sets out to take a region into memory.
+func (f *Follower) Takes(dir tree.Ino) {
+	r := &f.reports
+	others := slices.DeleteFunc(r.regions, func(other uint64) bool { return other == uint64(dir) })
+	r.regions, r.taking = append(others[max(len(others)+1-list.MaxRegions, 0):], uint64(dir)), true
+}
+
+// Taken reports whether any of the regions is left to other fronts of the view's list.
+func (f *Follower) Taken(dirs []tree.Ino) bool {
+	return slices.ContainsFunc(f.reports.taken, func(dir uint64) bool { return slices.Contains(dirs, tree.Ino(dir)) })
 }
 
 // Planned notes when a plan that the view takes has advanced, or with the zero time that it has ended.
@@ -124,6 +141,7 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
 	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
 	report.Skipped, report.Parallel, report.Planning = r.skipped, r.parallel, f.planning(now)
+	report.Regions, r.taking = slices.Clone(r.regions), false
 	r.slowness, report.FurtherLeases = f.slowness, uint32(f.slowness-1)
 	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report
@@ -133,7 +151,7 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 func (f *Follower) Placed(place *pb.ListPlace, now time.Time) {
 	r, w := &f.reports, &f.window
 	sent, reported := r.sent, len(r.sent)
-	r.sent, r.last, r.failed = nil, now, place == nil
+	r.sent, r.last, r.failed, r.taken = nil, now, place == nil, place.GetTaken()
 	if place == nil {
 		f.path, r.next, f.backOff = append(sent, f.path...), now.Add(retryGap), max(f.backOff, 1)
 		return

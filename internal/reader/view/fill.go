@@ -79,6 +79,12 @@ func (f *filling) run() {
 func (f *filling) answer(m prefetch.Miss) {
 	v := f.view
 	around := v.regionsAround(m.Dir)
+	if !m.Long && f.guide.follow.taken(around) {
+		if !m.Cold {
+			return
+		}
+		m.Following, m.Since = true, 0 // Its budget may yet help the plan.
+	}
 	f.Lock()
 	unmeasured := f.Credit(m, around)
 	f.Unlock()
@@ -92,7 +98,12 @@ func (f *filling) answer(m prefetch.Miss) {
 	f.Unlock()
 	if chosen {
 		v.background.Go(func() {
-			defer f.guide.runOver(fill.Dir)()
+			if !fill.HydrateOnly {
+				f.guide.follow.takes(fill.Dir)
+			}
+			if !fill.HydrateOnly || fill.Long {
+				defer f.guide.runOver(fill.Dir)()
+			}
 			brought := f.carryOut(fill)
 			f.Lock()
 			defer f.Unlock()
@@ -173,13 +184,18 @@ func (f *filling) takeHydrated(fill selection.Fill, account prefetch.Account) bo
 		chosen.Add(e, f.hasOpened(e.Stub()))
 		return true
 	})
-	return f.newBatcher(site.Ask{HydratedOnly: true}, account).run(f.lacking(chosen.Blocks()))
+	return f.newBatcher(site.Ask{HydratedOnly: true}, account).run(f.lacking(fill.Dir, chosen.Blocks()))
 }
 
 // lacking leaves out the blocks that this machine has, and the start of each file that the job has opened.
-func (f *filling) lacking(ids iter.Seq[block.ID]) iter.Seq[block.ID] {
+// It ends if the region proves to be another front's.
+func (f *filling) lacking(dir tree.Ino, ids iter.Seq[block.ID]) iter.Seq[block.ID] {
+	around := f.view.ancestors(dir)
 	return func(yield func(block.ID) bool) {
 		for id := range ids {
+			if f.guide.follow.taken(around) {
+				return
+			}
 			there := f.view.host.hasLocal(id) || id.Index == 0 && f.hasOpened(id.Stub)
 			if !there && !yield(id) {
 				return

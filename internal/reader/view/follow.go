@@ -222,6 +222,14 @@ func (f *following) isFront() bool {
 	return f.Front()
 }
 
+func (f *following) takes(dir tree.Ino) { f.update(func(time.Time) { f.Takes(dir) }) }
+
+func (f *following) taken(dirs []tree.Ino) bool {
+	f.Lock()
+	defer f.Unlock()
+	return f.Taken(dirs)
+}
+
 // notePack stops a list's packs if the disk had nearly all of this one.
 func (f *following) notePack(frames []block.Frame) {
 	var all, had int

@@ -112,6 +112,7 @@ type PathReport struct {
 	Snapshot      *Version `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                 // the view's
 	FurtherLeases uint32   `protobuf:"varint,16,opt,name=further_leases,json=furtherLeases,proto3" json:"further_leases,omitempty"` // how many more than one list.FrontLease it may be silent, since its site lags
 	Planning      bool     `protobuf:"varint,54,opt,name=planning,proto3" json:"planning,omitempty"`                                // its plan is landing blocks, and its job waits for the site meanwhile
+	Regions       []uint64 `protobuf:"varint,17,rep,packed,name=regions,proto3" json:"regions,omitempty"`                           // the last list.MaxRegions directories whose files it has set out to take into memory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,14 +266,22 @@ func (x *PathReport) GetPlanning() bool {
 	return false
 }
 
+func (x *PathReport) GetRegions() []uint64 {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 type ListPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	List          uint64                 `protobuf:"fixed64,1,opt,name=list,proto3" json:"list,omitempty"`
-	Cursor        int64                  `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`     // the position after the path
-	Front         bool                   `protobuf:"varint,3,opt,name=front,proto3" json:"front,omitempty"`       // the view is to go on reporting
-	Unplaced      int32                  `protobuf:"varint,4,opt,name=unplaced,proto3" json:"unplaced,omitempty"` // the last blocks, of this path and those before, that are to be reported again
-	Crowd         int32                  `protobuf:"varint,5,opt,name=crowd,proto3" json:"crowd,omitempty"`       // views that have lately come to the list, with look-ahead if this one has it
-	Home          uint64                 `protobuf:"fixed64,6,opt,name=home,proto3" json:"home,omitempty"`        // the process that answered
+	Cursor        int64                  `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`      // the position after the path
+	Front         bool                   `protobuf:"varint,3,opt,name=front,proto3" json:"front,omitempty"`        // the view is to go on reporting
+	Unplaced      int32                  `protobuf:"varint,4,opt,name=unplaced,proto3" json:"unplaced,omitempty"`  // the last blocks, of this path and those before, that are to be reported again
+	Crowd         int32                  `protobuf:"varint,5,opt,name=crowd,proto3" json:"crowd,omitempty"`        // views that have lately come to the list, with look-ahead if this one has it
+	Home          uint64                 `protobuf:"fixed64,6,opt,name=home,proto3" json:"home,omitempty"`         // the process that answered
+	Taken         []uint64               `protobuf:"varint,7,rep,packed,name=taken,proto3" json:"taken,omitempty"` // regions that it is to leave to other fronts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +356,13 @@ func (x *ListPlace) GetHome() uint64 {
 		return x.Home
 	}
 	return 0
+}
+
+func (x *ListPlace) GetTaken() []uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
 }
 
 type FollowRequest struct {
@@ -1073,7 +1089,7 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xbf\x03\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xd9\x03\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -1094,14 +1110,16 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\x05names\x18\x0e \x01(\fR\x05names\x12/\n" +
 	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12%\n" +
 	"\x0efurther_leases\x18\x10 \x01(\rR\rfurtherLeases\x12\x1a\n" +
-	"\bplanning\x186 \x01(\bR\bplanning\"\x93\x01\n" +
+	"\bplanning\x186 \x01(\bR\bplanning\x12\x18\n" +
+	"\aregions\x18\x11 \x03(\x04R\aregions\"\xa9\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
 	"\x05front\x18\x03 \x01(\bR\x05front\x12\x1a\n" +
 	"\bunplaced\x18\x04 \x01(\x05R\bunplaced\x12\x14\n" +
 	"\x05crowd\x18\x05 \x01(\x05R\x05crowd\x12\x12\n" +
-	"\x04home\x18\x06 \x01(\x06R\x04home\"\xa7\x01\n" +
+	"\x04home\x18\x06 \x01(\x06R\x04home\x12\x14\n" +
+	"\x05taken\x18\a \x03(\x04R\x05taken\"\xa7\x01\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x12\n" +
