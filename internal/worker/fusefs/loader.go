@@ -24,6 +24,7 @@ var loaderRequests = promauto.NewCounter(prometheus.CounterOpts{
 // Loader is what a mount needs of a loader.Loader.
 type Loader interface {
 	Threads() []uint32
+	Core() int
 	Owns(thread uint32) bool
 	Kill(wait time.Duration) (gone bool)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/tree"
 )
 
@@ -22,6 +23,7 @@ type fakeLoader struct {
 
 func (l fakeLoader) Threads() []uint32     { return l.threads }
 func (l fakeLoader) Owns(uint32) bool      { return !l.ended }
+func (fakeLoader) Core() int               { return goruntime.Anywhere }
 func (fakeLoader) Kill(time.Duration) bool { return true }
 
 func TestALoadersFailuresReachNoJob(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	maxIdle = 8
 	// loaderWorkers answer a loader's threads. They mostly find a request queued, where more would each sleep and be woken.
 	loaderWorkers = 2
+	// seatedOthers is how many other requests in a row a worker answers on its loader's core. A mark is one.
+	seatedOthers = 4
 	// parallelSigns is how many of the last eight requests must look parallel.
 	parallelSigns = 4
 )
@@ -82,6 +84,8 @@ func (s *server) work(device uintptr) {
 	defer leave()
 	c := &call{server: s, hands: h}
 	var l lingerer
+	var seat seat
+	defer seat.MoveTo(goruntime.Anywhere)
 	var loading bool // The last request was a loader's, and so the next is near.
 	read, readSoon, send := goruntime.Read, goruntime.ReadSoon, send
 	if s.fs.ledger != nil {
@@ -111,8 +115,9 @@ func (s *server) work(device uintptr) {
 		s.idle.Add(-1)
 		s.fs.count(as[fuse.InHeader](b.request[:]))
 		l.note(as[fuse.ReadIn](b.request[:]))
-		loading = s.fs.loaderOf(as[fuse.InHeader](b.request[:]).Pid) != nil
-		wantedIdle := s.staff(as[fuse.ReadIn](b.request[:]), loading)
+		loader := s.fs.loaderOf(as[fuse.InHeader](b.request[:]).Pid)
+		loading = loader != nil
+		wantedIdle := s.staff(as[fuse.ReadIn](b.request[:]), loader, &seat)
 		reply := s.answer(c, b, size)
 		if c.waited() {
 			s.working.Add(1)
@@ -129,21 +134,36 @@ func (s *server) work(device uintptr) {
 	}
 }
 
+// seat is where a worker runs.
+type seat struct {
+	goruntime.Binding
+	others int // requests in a row that weren't a loader's
+}
+
 // staff brings in another worker if a request shows the need, and returns how many may then be idle.
-func (s *server) staff(in *fuse.ReadIn, loading bool) (wantedIdle int32) {
-	switch working := s.working.Load(); {
-	case !loading:
+// A loader that keeps to one core gets one worker, which joins it there.
+func (s *server) staff(in *fuse.ReadIn, loader Loader, seat *seat) (wantedIdle int32) {
+	if loader == nil {
+		if seat.others++; seat.others > seatedOthers {
+			seat.MoveTo(goruntime.Anywhere)
+		}
 		if s.parallel(in) {
 			s.ensureIdle()
 			return maxIdle
 		}
-	case working <= loaderWorkers:
-		if working < loaderWorkers {
-			s.ensureIdle()
-		}
-		return loaderWorkers
+		return 1
 	}
-	return 1
+	seat.others = 0
+	working, core := s.working.Load(), loader.Core()
+	if working == 1 || core == goruntime.Anywhere {
+		seat.MoveTo(core)
+	}
+	if core != goruntime.Anywhere || working > loaderWorkers {
+		return 1
+	} else if working < loaderWorkers {
+		s.ensureIdle()
+	}
+	return loaderWorkers
 }
 
 // becomeIdle reports whether a worker may wait for the next request, and whether it does so as a spare.

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"farsnap/internal/base/goruntime"
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/list"
 	"farsnap/internal/worker/mounts"
@@ -51,6 +52,7 @@ type Loader struct {
 	// lastPages says that a file's last page may be pushed though the file doesn't fill it.
 	lastPages bool
 	turn      turn
+	huddle    huddle
 }
 
 // hand is one thread of the process. Its desk is the agent's, except between a ring of its bell and the answer.
@@ -62,6 +64,7 @@ type hand struct {
 // Start starts a loader for the mount of a device. User needs a group.
 func Start(spec Spec, device *os.File) (*Loader, error) {
 	l := &Loader{exited: make(chan struct{}), free: make(chan *hand, list.Hands), lastPages: ZeroesLastPages()}
+	l.huddle.core.Store(goruntime.Anywhere)
 	if spec.Listens {
 		l.listener = newListener()
 	}
@@ -163,6 +166,7 @@ func (l *Loader) Load(ctx context.Context, errands []list.Errand, fill func(e li
 	}
 	defer context.AfterFunc(ctx, func() { h.bell.Close() })()
 	l.listener.admit(errands)
+	l.review(time.Now())
 	for len(errands) > 0 {
 		h.desk.lay(errands, l.lastPages, fill)
 		if err := h.run(); err != nil {
