@@ -55,26 +55,32 @@ func TestALoaderGetsItsDataSetThoughANodeDies(t *testing.T) {
 }
 
 func TestAShortJobSetsOffNoDataSet(t *testing.T) {
-	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
-		var files []*tree.Entry
-		r.layOut(func(t madeTree) { files = t.files("%d", 12_000, sample) })
-		r.train(shuffled(files)[:300])
-		assert.Less(t, r.crossed(files), int64(400*sample))
-	})
+	for _, classes := range []int{1, 200} {
+		withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
+			var files []*tree.Entry
+			r.layOut(func(t madeTree) {
+				for class := range classes {
+					files = append(files, t.files(fmt.Sprint("train/", class, "/%d"), 6000/classes, sample)...)
+				}
+			})
+			r.train(shuffled(files)[:300])
+			assert.Less(t, r.crossed(files), int64(500*sample), "%d classes", classes)
+		})
+	}
 }
 
 func TestAPlanStaysJustAheadOfALoaderThatGoesByName(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Files: 1e5, LinkMBps: 1000}, func(r rig) {
 		var files []*tree.Entry
-		r.layOut(func(t madeTree) { files = t.files("%05d.jpg", 40_000, 100<<10) })
+		r.layOut(func(t madeTree) { files = t.files("%05d.jpg", 20_000, 250<<10) })
 		waits := r.coldWaits(func() {
-			for _, file := range files[:9000] {
+			for _, file := range files[:6000] {
 				r.read(0, file, 0, 1<<10)
 				time.Sleep(time.Millisecond)
 			}
 		})
 		assert.Less(t, waits, 450)
-		assert.Zero(t, r.crossed(files[20_000:]))
+		assert.Zero(t, r.crossed(files[15_000:]))
 		time.Sleep(time.Minute)
 		assert.Nil(t, r.home(), "its bytes go unread")
 	})

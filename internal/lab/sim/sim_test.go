@@ -63,6 +63,7 @@ func assertNoGrowth(t *testing.T, a, b Scenario) {
 		assert.Less(t, r.Worker.Most.Out, 2*r.SharedBytes)
 		assert.Less(t, r.Worker.Mean.Made, int64(200))
 		assert.LessOrEqual(t, r.CatalogCalls["Join"], 2*workers)
+		assert.Zero(t, r.CatalogCalls["Cover"], "a start is no data set")
 		assert.Less(t, r.CatalogCalls["Report"], 400+4*workers)
 		assert.Less(t, r.CatalogCalls["Blocks"], int64(300), "one store gathers each pack")
 	}

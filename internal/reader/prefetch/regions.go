@@ -31,6 +31,8 @@ const (
 	// in minHitShare found its file prefetched.
 	minHitShare   = 8
 	unreadPenalty = 16
+	// After so many misses in a row that the stores could answer, a region is taken to be hydrated.
+	settled = 64
 	// maxColdRegion is what the largest budget brings, if the files compress to half.
 	maxColdRegion = 2 * maxOpening
 	maxRounds     = 20
@@ -85,7 +87,10 @@ type region struct {
 	seen   int              // misses ever
 	misses int              // that no fill has answered
 	earned int64            // by those
-	cold   bool             // some of those were
+	cold   bool             // some of the last settled of those were
+	warm   int              // misses since one was
+	// streak counts its latest misses that each came within MaxSets of the one before, by the outermost region's seen, which was then last.
+	streak, last int
 	// covered is the part of its cost that fills below it have had.
 	covered int64
 	// rounds counts the fills in a row that brought next to nothing. Each doubles the price of the next.
@@ -139,8 +144,17 @@ func credit(regions []*region, m Miss) {
 		gain = max(storeWaitWorth, gain/busyStores)
 	}
 	for _, r := range regions {
+		now := regions[len(regions)-1].seen
+		if now-r.last > MaxSets {
+			r.streak = 0
+		}
+		r.streak, r.last = r.streak+1, now
 		r.seen, r.misses, r.earned = r.seen+1, r.misses+1, r.earned+gain
-		r.cold = r.cold || m.Cold
+		r.warm++
+		if m.Cold {
+			r.warm = 0
+		}
+		r.cold = m.Cold || r.cold && r.warm < settled
 	}
 }
 
@@ -149,11 +163,11 @@ func credit(regions []*region, m Miss) {
 func (rs *Regions) Credit(m Miss, around []tree.Ino) (unmeasured []tree.Ino) {
 	regions := rs.open(m, around)
 	credit(regions, m)
-	return unmeasuredOf(regions, m.needed())
+	return unmeasuredOf(regions, m)
 }
 
-func unmeasuredOf(regions []*region, misses int) (dirs []tree.Ino) {
-	for _, i := range candidates(regions, misses) {
+func unmeasuredOf(regions []*region, m Miss) (dirs []tree.Ino) {
+	for _, i := range candidates(regions, m) {
 		if regions[i].size == nil {
 			dirs = append(dirs, regions[i].dir)
 		}
@@ -175,10 +189,10 @@ func (rs *Regions) Foresee(m Miss, around []tree.Ino, spare, hits int64) (unmeas
 	}
 	credit(soon, m)
 	credit(soon, m)
-	if unmeasured = unmeasuredOf(soon, m.needed()); unmeasured != nil {
+	if unmeasured = unmeasuredOf(soon, m); unmeasured != nil {
 		return unmeasured, 0
 	}
-	for _, i := range slices.Backward(candidates(soon, m.needed())) {
+	for _, i := range slices.Backward(candidates(soon, m)) {
 		if price, _ := soon[i].price(m, spare, hits); soon[i].affords(price, m) && !soon[i].foreseen {
 			regions[i].foreseen = true
 			return nil, soon[i].dir
@@ -189,17 +203,37 @@ func (rs *Regions) Foresee(m Miss, around []tree.Ino, spare, hits int64) (unmeas
 
 // candidates leaves out a directory whose misses all lie under one child, so that a fill is
 // never wider than where the job has been.
-func candidates(regions []*region, misses int) (indexes []int) {
+func candidates(regions []*region, m Miss) (indexes []int) {
+	if byChance(regions, m) {
+		return nil
+	}
 	below := 0
 	for i, r := range regions {
 		if r.size.GetTooLarge() {
 			break
-		} else if r.misses >= misses && r.seen > below {
+		} else if r.misses >= m.needed() && r.seen > below {
 			indexes = append(indexes, i)
 		}
 		below = r.seen
 	}
 	return indexes
+}
+
+// byChance reports whether a job waits all over a cold data set, and so only happens to return to one of its directories.
+func byChance(regions []*region, m Miss) bool {
+	if m.Long || m.Loading || m.Since > 0 {
+		return false
+	}
+	set := slices.IndexFunc(regions, (*region).isDataSet)
+	return set > 0 && regions[set-1].cold && regions[set-1].streak < m.needed()
+}
+
+func (r *region) isDataSet() bool {
+	if r.size == nil {
+		return false
+	}
+	_, bytes := r.contents(false)
+	return r.size.TooLarge || bytes > maxColdRegion
 }
 
 // Measured notes a directory's size.
@@ -214,7 +248,7 @@ func (rs *Regions) Choose(m Miss, around []tree.Ino, spare, hits int64) (fill se
 		return fill, false
 	}
 	regions := rs.open(m, around)
-	for _, i := range slices.Backward(candidates(regions, m.needed())) {
+	for _, i := range slices.Backward(candidates(regions, m)) {
 		r := regions[i]
 		if r.size == nil {
 			continue
