@@ -54,9 +54,17 @@ func (s *Server) serveDirect(ctx context.Context, r *records) {
 	ctx, cancel := context.WithCancel(ctx)
 	call := &serverCall{done: make(chan struct{})}
 	close(call.done)
+	// One goroutine runs them all, since a new one would grow its stack for each.
+	calls := make(chan *serverCall, 1)
+	go func() {
+		for call := range calls {
+			s.runDirect(ctx, call)
+		}
+	}()
 	defer func() {
 		cancel()
 		_ = r.conn.Close()
+		close(calls)
 		<-call.done
 	}()
 	for sending := false; ; {
@@ -66,7 +74,8 @@ func (s *Server) serveDirect(ctx context.Context, r *records) {
 			return
 		case kind == kindCall && !sending && call.over():
 			<-call.done
-			call, sending = s.startDirect(ctx, r, string(body.ReadOnlyData())), true
+			call, sending = newServerCall(ctx, r, string(body.ReadOnlyData())), true
+			calls <- call
 		case kind == kindMessage && sending:
 			select {
 			case call.messages <- body:
@@ -83,30 +92,33 @@ func (s *Server) serveDirect(ctx context.Context, r *records) {
 	}
 }
 
-func (s *Server) startDirect(connected context.Context, r *records, method string) *serverCall {
-	ctx, cancel := context.WithCancel(connected)
-	call := &serverCall{ctx: ctx, records: r, messages: make(chan mem.Buffer, 1), done: make(chan struct{})}
-	r.beat(ctx, cancel)
-	go func() {
-		defer close(call.done)
-		err := s.authorize(ctx, method)
-		if err == nil {
-			err = s.direct[method](call)
-		}
-		cancel()
-		outcome, ok := status.FromError(err)
-		if !ok {
-			outcome = status.FromContextError(err)
-		}
-		_ = r.write(connected, kindStatus, mem.SliceBuffer{byte(outcome.Code())}, mem.SliceBuffer(outcome.Message()))
-	}()
+func newServerCall(connected context.Context, r *records, method string) *serverCall {
+	call := &serverCall{method: method, records: r, messages: make(chan mem.Buffer, 1), done: make(chan struct{})}
+	call.ctx, call.cancel = context.WithCancel(connected)
+	r.beat(call.ctx, call.cancel)
 	return call
+}
+
+func (s *Server) runDirect(connected context.Context, call *serverCall) {
+	defer close(call.done)
+	err := s.authorize(call.ctx, call.method)
+	if err == nil {
+		err = s.direct[call.method](call)
+	}
+	call.cancel()
+	outcome, ok := status.FromError(err)
+	if !ok {
+		outcome = status.FromContextError(err)
+	}
+	_ = call.records.write(connected, kindStatus, mem.SliceBuffer{byte(outcome.Code())}, mem.SliceBuffer(outcome.Message()))
 }
 
 // serverCall implements grpc.ServerStream.
 type serverCall struct {
 	noMetadata
+	method   string
 	ctx      context.Context
+	cancel   context.CancelFunc
 	records  *records
 	messages chan mem.Buffer
 	done     chan struct{}

@@ -24,6 +24,9 @@ import (
 	"farsnap/internal/rpc/pki"
 )
 
+// streamWorkers are goroutines that run one call after another, and so keep their grown stacks. While all are busy, a call gets a new one.
+const streamWorkers = 16
+
 // maxCallsPerConnection bounds the goroutines that one peer can start.
 const maxCallsPerConnection = 4096
 
@@ -68,6 +71,7 @@ func (id *Identity) NewServer() *Server {
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		experimental.BufferPool(buffers),
 		grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(streamWorkers),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 			called, _ := grpc.Method(ctx) // The info has the current name, whichever was called.
