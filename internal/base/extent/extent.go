@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/mem"
+
+	"farsnap/internal/base/goruntime"
 )
 
 const (
@@ -59,7 +61,11 @@ func (p *pool) Get(length int) *[]byte {
 			return buffer
 		}
 	}
-	return new(make([]byte, length, size))
+	fresh := make([]byte, length, size)
+	if length > Small {
+		goruntime.Populate(fresh)
+	}
+	return &fresh
 }
 
 func (p *pool) Put(buffer *[]byte) {
