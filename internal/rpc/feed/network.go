@@ -89,18 +89,23 @@ func (n *network) Fetch(ctx context.Context, from Peer, request *pb.PackRequest,
 		return nil, err
 	}
 	var rest pb.PackPiece
-	lent := &wire.Lent{Message: &rest, Field: bytesField}
-	defer lent.Release()
-	for err = stream.RecvMsg(lent); err == nil; err = stream.RecvMsg(lent) {
+	var overlong bool
+	placed := &wire.Placed{Message: &rest, Field: bytesField, Room: func(length int) []byte {
 		if pack == nil && rest.Length > 0 && rest.Length <= maxPackSize {
 			pack = make([]byte, 0, rest.Length)
 			goruntime.Populate(pack[:cap(pack)])
 		}
-		if len(lent.Bytes) > cap(pack)-len(pack) {
-			return nil, errBadPack
+		if overlong = length > cap(pack)-len(pack); overlong {
+			return nil
 		}
-		pack = append(pack, lent.Bytes...)
+		pack = pack[:len(pack)+length]
+		return pack[len(pack)-length:]
+	}}
+	for err = stream.RecvMsg(placed); err == nil; err = stream.RecvMsg(placed) {
 		heard(pack != nil)
+	}
+	if overlong {
+		return nil, errBadPack
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, err

@@ -75,7 +75,7 @@ func (l *Lent) unmarshal(data mem.BufferSlice) error {
 	return proto.Unmarshal(others, l.Message)
 }
 
-// codec is protobuf on this package's pool, with short cuts for Encoded, Lent and Frames.
+// codec is protobuf on this package's pool, with short cuts for Encoded, Lent and streamed.
 type codec struct{}
 
 func (codec) Name() string { return "proto" }
@@ -101,7 +101,7 @@ func (codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch m := message.(type) {
 	case *Lent:
 		return m.unmarshal(data)
-	case *Frames:
+	case streamed:
 		r := data.Reader()
 		defer r.Close()
 		return m.readFrom(r, data.Len())

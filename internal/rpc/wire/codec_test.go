@@ -82,3 +82,20 @@ func TestEachFrameGetsABufferThatOutlastsItsMessage(t *testing.T) {
 	}
 	require.Error(t, frames.readFrom(bytes.NewReader(message[:1000]), len(message)))
 }
+
+func TestAFieldGoesWhereTheFieldsBeforeItSay(t *testing.T) {
+	message := Gathered{Message: &pb.PackPiece{Length: 500}, Field: 1, Pieces: mem.BufferSlice{mem.SliceBuffer(frameOf(300))}}
+	for _, size := range []int{500, 100} {
+		rest, memory := &pb.PackPiece{}, make([]byte, size)
+		err := codec{}.Unmarshal(message.Buffers(), &Placed{Message: rest, Field: 1, Room: func(length int) []byte {
+			require.EqualValues(t, 500, rest.Length)
+			return memory[:min(length, size)]
+		}})
+		if size < message.Pieces.Len() {
+			require.ErrorIs(t, err, errMalformed)
+		} else {
+			require.NoError(t, err)
+			require.True(t, bytes.HasPrefix(memory, message.Pieces.Materialize()))
+		}
+	}
+}

@@ -215,8 +215,8 @@ func (c *clientCall) receive(message any) error {
 	if err != nil {
 		return lost(c.ctx, err)
 	}
-	if frames, ok := message.(*Frames); ok && kind == kindMessage {
-		if err := frames.readFrom(c.records, length); err != nil {
+	if m, ok := message.(streamed); ok && kind == kindMessage {
+		if err := m.readFrom(c.records, length); err != nil {
 			return lost(c.ctx, err)
 		}
 		return nil
