@@ -1,5 +1,7 @@
 # A Slurm job stays queued until its inputs are warm
 
+[One queue](input-queue.md) has since replaced the warms and their turns. The hold is still as here.
+
 **Problem.** 300 cold jobs took their nodes, and got 4 MB/s each. A SPANK plug-in can't hold a job.
 
 | Option | Why not |

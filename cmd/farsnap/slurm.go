@@ -39,8 +39,10 @@ func slurmSweepCommand() *cobra.Command {
 		Example: "  farsnap slurm sweep --config worker.toml",
 		Args:    cobra.NoArgs,
 	}
-	interval := cmd.Flags().Duration("interval", 30*time.Second, "the time between sweeps")
-	warm := cmd.Flags().Bool("warm", true, "serve --farsnap-warm and --farsnap-fresh; give --warm=false for each of a site's trees but the first")
+	var options slurm.SweepOptions
+	cmd.Flags().DurationVar(&options.HeldFor, "held-for", time.Hour, "how long the stores protect the inputs of a job that stays held")
+	cmd.Flags().DurationVar(&options.Interval, "interval", 30*time.Second, "the time between sweeps")
+	cmd.Flags().BoolVar(&options.Tend, "warm", true, "serve --farsnap-warm and --farsnap-fresh; give --warm=false for each of a site's trees but the first")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := loadConfig()
 		if err != nil {
@@ -50,7 +52,7 @@ func slurmSweepCommand() *cobra.Command {
 			return err
 		}
 		defer daemon.IgnoreHangUps()()
-		return slurm.Sweep(cmd.Context(), cfg, *interval, *warm)
+		return slurm.Sweep(cmd.Context(), cfg, options)
 	}
 	return cmd
 }

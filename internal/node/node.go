@@ -154,7 +154,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			fetching := plans.New(ctx, func(v tree.Version) (plans.Tree, error) { return c.At(v) }, stores)
 			defer fetching.Close()
 			fetching.Register(server)
-			r.ReportPlans(fetching.Report)
+			r.ReportWork(fetching.Report, rules.Inputs)
 			r.AlsoReport(rules.Problems)
 			run = append(run, func(ctx context.Context) error { agreed.Lead(ctx, rules.Lead); return nil })
 		}

@@ -137,7 +137,7 @@ func (m *machine) take(ctx context.Context, listener net.Listener, r *reign.Reig
 	}
 	s.files.RulesOut = s.rulesOutUnlisted
 	s.link = link.NewServer(s.files.Open, int64(s.cfg.LinkRate), int64(s.cfg.ReadRate))
-	s.shareDisk = s.link.ShareDisk
+	s.shareDisk, s.link.InputsPercent = s.link.ShareDisk, s.cfg.InputsPercent
 	s.link.IsLost, s.link.PathOf, s.link.StillMatch = s.isLost, s.files.PathOf, s.files.StillMatch
 	if s.catalog, err = m.openCatalog(s.link); err != nil {
 		return err

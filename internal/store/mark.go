@@ -28,8 +28,10 @@ func (m marksService) Mark(request *pb.BlockRequest, stream pb.Marks_MarkServer)
 	ids, err := pb.RequestedIDs(request.Ids)
 	outage := false // What a full store would evict can't be fetched again.
 	for err = cmp.Or(err, service{s: m.s}.isMeant(request.Store), m.s.hung(request)); err == nil; {
-		if ids = m.s.disk.Mark(ids); len(ids) == 0 || request.HydratedOnly {
+		if ids = m.s.disk.Mark(ids); len(ids) == 0 {
 			break
+		} else if request.HydratedOnly {
+			return stream.Send(&pb.BlockReply{Gone: block.PackIDs(ids)})
 		} else if outage {
 			return status.Errorf(codes.Unavailable, "store %q is full, and evicts nothing until the source answers", m.s.name)
 		}
@@ -140,7 +142,7 @@ func (s *commons) uncovered(ids []block.ID) []block.ID {
 }
 
 // Mark hydrates the blocks at an account's cost, and marks them on as many stores as the site has copies, or as answer.
-// With hydratedOnly it fetches nothing, and marks what those stores have.
+// With hydratedOnly it fetches nothing, marks what those stores have, and returns what none has as lost.
 func (k Keeper) Mark(ctx context.Context, account string, ids []block.ID, hydratedOnly bool) (Shortfall, error) {
 	current, err := k.Site.Current(ctx)
 	if err != nil {

@@ -32,6 +32,10 @@ func TestBothCopiesAreMarkedAndStayWhileNobodyAnswersForTheRules(t *testing.T) {
 	t.Parallel()
 	r, ids := newRig(t, 2, 2), files(40, 1000)
 	assert.False(t, r.read("job", ids[:10]).Marked)
+	r.eventually("a first pass to say what is cold", func() bool {
+		short, err := Keeper{r.worker}.Mark(r.ctx, "7:(keep)", ids[5:15], true)
+		return err == nil && len(short.Lost) == 5 && !slices.ContainsFunc(short.Lost, func(id block.ID) bool { return !slices.Contains(ids[10:15], id) })
+	})
 	r.mark(ids[:20], false)
 	for _, n := range r.nodes {
 		_, err := r.worker.Store(n.address).Evict(r.ctx, &pb.BlockRequest{Ids: block.PackIDs(ids)})

@@ -73,6 +73,7 @@ func (k *placer) keep(ctx context.Context, ids []block.ID, trusting bool) (place
 type placing struct {
 	tried, took []int
 	laggards    []int // those that would rather another took it
+	lacked      int   // how many of those that took it have said that it isn't hydrated
 	insists     bool  // no other is as good a place
 }
 
@@ -142,6 +143,11 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 			}
 		}
 	}
+	noteIfCold := func(id block.ID, p *placing) {
+		if p.lacked == len(p.took) {
+			placed.gone = append(placed.gone, id)
+		}
+	}
 	self := slices.IndexFunc(k.stores, func(m *pb.Member) bool { return m.Name == k.self })
 	var shortage error
 	for len(open) > 0 {
@@ -155,6 +161,7 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 			if stores == nil && k.marking != "" && len(p.took) > 0 {
 				k.mu.Lock()
 				placed.astray = true
+				noteIfCold(id, p)
 				k.mu.Unlock()
 				delete(open, id)
 			} else if stores == nil {
@@ -185,7 +192,14 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 				k.mu.Lock()
 				defer k.mu.Unlock()
 				passOver(&placed.failed, short.Unreadable)
-				passOver(&placed.gone, short.Lost)
+				if !k.hydratedOnly {
+					passOver(&placed.gone, short.Lost)
+				}
+				for _, id := range short.Lost {
+					if p := open[id]; p != nil {
+						p.lacked++
+					}
+				}
 				for _, id := range share {
 					if p := open[id]; p != nil && took {
 						p.took = append(p.took, to.store)
@@ -211,6 +225,7 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 				continue
 			}
 			k.mu.Lock()
+			noteIfCold(id, p)
 			placed.oneRack = placed.oneRack || k.tooNear(p.took, place.SameRack)
 			placed.astray = placed.astray || len(p.tried) > len(p.took)
 			if self >= 0 && p.untried(self) {

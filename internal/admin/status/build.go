@@ -18,7 +18,7 @@ const staleAfter = 5 * time.Second
 func newReport() *Report {
 	return &Report{
 		Time: time.Now().UTC(), Problems: []Problem{},
-		Nodes: []Node{}, Jobs: []Job{}, Plans: []Plan{}, Holds: console.HoldList{}, Views: []agent.View{},
+		Nodes: []Node{}, Jobs: []Job{}, Plans: []Plan{}, Inputs: []Input{}, Holds: console.HoldList{}, Views: []agent.View{},
 	}
 }
 

@@ -35,6 +35,7 @@ func (r *Report) fromSurvey(survey *pb.SiteSurvey) {
 	}
 	r.addFleet(survey.Fleet)
 	r.addPlans(reports)
+	r.addInputs(reports)
 	var best *pb.ReplicaReport
 	if len(reports) > 0 {
 		best = reports[0]

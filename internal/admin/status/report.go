@@ -28,11 +28,12 @@ type Report struct {
 	// OldestWaitSeconds is the age of the oldest read that waits for the source.
 	OldestWaitSeconds float64 `json:"oldest_wait_seconds"`
 
-	Nodes []Node           `json:"nodes"` // empty at the source
-	Jobs  []Job            `json:"jobs"`
-	Plans []Plan           `json:"plans"` // empty at the source
-	Holds console.HoldList `json:"holds"`
-	Views []agent.View     `json:"views"` // of this worker
+	Nodes  []Node           `json:"nodes"` // empty at the source
+	Jobs   []Job            `json:"jobs"`
+	Inputs []Input          `json:"inputs"` // empty at the source
+	Plans  []Plan           `json:"plans"`  // empty at the source
+	Holds  console.HoldList `json:"holds"`
+	Views  []agent.View     `json:"views"` // of this worker
 	// DiskCache is this worker's, or nil if it has none.
 	DiskCache *DiskCache `json:"disk_cache"`
 }

@@ -186,7 +186,7 @@ func (r *Report) Tables(maxRows int) []Table {
 	if c := r.DiskCache; c != nil {
 		cache.add(size(c.UsedBytes)+" of "+size(c.CapacityBytes), humanize.Comma(c.Blocks))
 	}
-	return slices.DeleteFunc([]Table{r.Fleet.table(), jobs, r.plansTable(maxRows), classes, holds, nodes, views, cache}, func(t Table) bool { return len(t.Rows) == 0 })
+	return slices.DeleteFunc([]Table{r.Fleet.table(), jobs, r.inputsTable(maxRows), r.plansTable(maxRows), classes, holds, nodes, views, cache}, func(t Table) bool { return len(t.Rows) == 0 })
 }
 
 func (t *Table) add(cells ...string) {

@@ -10,7 +10,7 @@ import (
 
 // zeroMeansUnset are the keys whose default is something, so that a zero would turn into it.
 var zeroMeansUnset = []string{"interval", "hold_budget", "copies", "max_pins", "pin_lifetime", "max_pin_lifetime", "cache_size", "writable_limit", "catalog_cache", "store_cache", "reclaim_interval",
-	"fresh_interval", "pool_after", "agent.disk.capacity", "worker.disk.capacity"}
+	"fresh_interval", "inputs_percent", "pool_after", "agent.disk.capacity", "worker.disk.capacity"}
 
 // checkWritten refuses what decodes without an error, but not as its writer meant: a bare number
 // that would be taken for bytes a second or nanoseconds, a zero, and a key in two spellings.

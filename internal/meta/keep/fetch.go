@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,9 +32,17 @@ var (
 )
 
 // queue is where batches take turns. A rule's first pass only marks what is hydrated, and so waits behind nothing cold.
+// Nor does a rule that jobs wait for stand behind those in the background.
 type queue struct {
-	uid          uint32
-	hydratedOnly bool
+	uid                   uint32
+	hydratedOnly, awaited bool
+}
+
+func (t *term) turnsLocked(q queue) *semaphore.Weighted {
+	if t.turns[q] == nil {
+		t.turns[q] = semaphore.NewWeighted(batchesOut)
+	}
+	return t.turns[q]
 }
 
 // fetchLocked starts a goroutine for each rule that has room and something to fetch.
@@ -44,14 +54,10 @@ func (t *term) fetchLocked() {
 		if r.feeding || !r.mayFetch() {
 			continue
 		}
-		q, ctx, account := queue{r.Owner.GetUid(), !r.secured}, r.ctx, r.Account()
-		if t.turns[q] == nil {
-			t.turns[q] = semaphore.NewWeighted(batchesOut)
-		}
 		if r.feeding = true; len(r.flying) == 0 {
 			r.fetched, r.flying = 0, map[uint64]int{}
 		}
-		f := &feeder{term: t, queue: q, rule: r, account: account, turns: t.turns[q]}
+		f, ctx := &feeder{term: t, hydratedOnly: !r.secured, rule: r}, r.ctx
 		t.running.Go(func() { f.run(ctx) })
 	}
 }
@@ -61,10 +67,9 @@ func (r *rule) mayFetch() bool { return r.ctx != nil && r.counted() && len(r.unf
 // feeder cuts a rule's files into batches. A user's rules take turns, batch by batch.
 type feeder struct {
 	*term
-	queue
-	rule    *rule
-	account string
-	turns   *semaphore.Weighted
+	rule         *rule
+	hydratedOnly bool
+	counting     sync.WaitGroup // the first pass's batches
 
 	batch   []block.ID
 	bytes   int64
@@ -85,15 +90,18 @@ func (f *feeder) run(ctx context.Context) {
 		}
 	}
 	f.flush(ctx)
+	f.counting.Wait()
 	f.mu.Update(func() {
 		r := f.rule
 		if !f.hydratedOnly && ctx.Err() == nil {
 			r.sentIn = max(r.sentIn, f.tookAll)
 		}
 		if r.feeding = false; f.hydratedOnly && ctx.Err() == nil && len(r.unfetched) == 0 {
-			r.secured = true
+			r.secured, r.cold = true, min(r.cold, r.distinct().bytes) // It may have come to some files twice.
+			r.coldLeft = r.cold
 			r.wantAll()
 		}
+		f.orderInputsLocked()
 	})
 	monitor.Signal(f.wake)
 }
@@ -116,42 +124,71 @@ func (f *feeder) next(ctx context.Context) (files []file, more bool) {
 
 func (f *feeder) flush(ctx context.Context) (sent bool) {
 	ids, bytes := f.batch, f.bytes
-	if f.batch, f.bytes = nil, 0; len(ids) == 0 || f.turns.Acquire(ctx, 1) != nil {
+	if f.batch, f.bytes = nil, 0; len(ids) == 0 {
+		return false
+	}
+	turns, account := f.awaitTurn(ctx)
+	if turns.Acquire(ctx, 1) != nil {
 		return false
 	}
 	var before uint64
+	var cold int64 // the batch's part of the rule's, if that is spread evenly
 	r := f.rule
 	f.mu.Update(func() {
 		before = r.sentIn
 		r.flying[before]++
+		if f.hydratedOnly {
+			f.counting.Add(1)
+		} else {
+			cold = int64(math.Ceil(float64(bytes) * min(float64(r.cold)/float64(max(r.distinct().bytes, 1)), 1)))
+			if r.coldOut += cold; f.inputs.byKey[r.key] != nil {
+				f.orderInputsLocked()
+			}
+		}
 	})
 	f.running.Go(func() {
-		defer f.turns.Release(1)
+		defer turns.Release(1)
+		var missing int64
 		if f.hydratedOnly {
-			bytes = 0
-			attempt, cancel := context.WithTimeout(ctx, pollTimeout)
-			defer cancel()
-			_, _ = f.Stores.Mark(attempt, f.account, ids, true) // The next pass repeats it.
+			defer f.counting.Done()
+			missing, bytes = f.secure(ctx, account, ids), 0
 		} else {
-			f.mark(ctx, ids)
+			f.mark(ctx, account, ids)
 		}
 		f.mu.Update(func() {
-			r.fetched, r.stalled = r.fetched+bytes, nil
+			r.fetched, r.stalled, r.coldOut = r.fetched+bytes, nil, r.coldOut-cold
 			if r.flying[before]--; r.flying[before] == 0 {
 				delete(r.flying, before)
+			}
+			if ctx.Err() == nil {
+				r.cold, r.coldLeft = r.cold+missing, max(r.coldLeft-cold, 0)
+				f.noteFetchedLocked(r, cold)
 			}
 		})
 	})
 	return true
 }
 
+// secure marks those of the blocks that are hydrated, and returns the bytes of the rest. In doubt that is all.
+func (f *feeder) secure(ctx context.Context, account string, ids []block.ID) (missing int64) {
+	attempt, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if short, err := f.Stores.Mark(attempt, account, ids, true); err == nil { // The next pass repeats it.
+		ids = short.Lost
+	}
+	for _, id := range ids {
+		missing += int64(id.Len())
+	}
+	return missing
+}
+
 // mark tries until the blocks are marked, or no rule has them. The source lets go of a snapshot
 // as soon as the next is applied, so the first failures may mean nothing.
-func (f *feeder) mark(ctx context.Context, ids []block.ID) {
+func (f *feeder) mark(ctx context.Context, account string, ids []block.ID) {
 	const quietTries = 4
 	for try, r := 0, f.rule; len(ids) > 0; try++ {
 		attempt, cancel := context.WithTimeout(ctx, batchTimeout)
-		short, err := f.Stores.Mark(attempt, f.account, ids, false)
+		short, err := f.Stores.Mark(attempt, account, ids, false)
 		slow := attempt.Err() != nil
 		if cancel(); err == nil {
 			ids = short.Lost

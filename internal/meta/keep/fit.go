@@ -161,5 +161,5 @@ func (r *rule) stopFetching() {
 		p.step.unfetched = false
 	}
 	r.ctx, r.failure, r.stalled, r.unfetched, r.secured = nil, nil, nil, nil, false
-	r.sentIn = 0
+	r.sentIn, r.cold, r.coldLeft = 0, 0, 0
 }

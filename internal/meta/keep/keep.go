@@ -68,6 +68,7 @@ type term struct {
 	wake     chan struct{}
 	running  sync.WaitGroup
 	problems atomic.Pointer[[]*pb.Problem]
+	queued   atomic.Pointer[[]*pb.InputReport]
 
 	mu      monitor.Monitor
 	stored  control.Rules
@@ -80,6 +81,7 @@ type term struct {
 	taken   int64
 	asked   time.Time // when somebody last listed or tried rules
 	turns   map[queue]*semaphore.Weighted
+	inputs  inputs
 }
 
 // Lead keeps the rules until ctx ends.
@@ -118,6 +120,7 @@ func (t *term) workLocked(ctx context.Context) {
 		}
 	}
 	t.noteProblemsLocked()
+	t.queued.Store(new(t.reportInputsLocked()))
 }
 
 func (t *term) growLocked() {

@@ -46,6 +46,9 @@ type rule struct {
 	sentIn   uint64         // the last snapshot of which all has been put into batches
 	flying   map[uint64]int // batches, by what sentIn was when they left
 	fetched  int64
+	cold     int64 // the bytes that were missing when it was secured
+	coldLeft int64 // the part of those that has yet to be fetched
+	coldOut  int64 // and of that, what is under way
 	failure  error // why some batch of this pass was left unfinished
 	stalled  error // why the last try of one that is under way has failed
 	again    time.Time

@@ -36,7 +36,7 @@ type service struct {
 // Register serves pb.Rules.
 func (k *Keeper) Register(server *wire.Server) {
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
-	server.Register(&pb.Rules_ServiceDesc, service{k: k}, wire.Access{"List": site, "Change": {pki.Worker, pki.Catalog}, "Cover": {pki.Store}})
+	server.Register(&pb.Rules_ServiceDesc, service{k: k}, wire.Access{"List": site, "Change": {pki.Worker, pki.Catalog}, "Cover": {pki.Store}, "Queue": {pki.Worker, pki.Catalog}})
 }
 
 // catchUp reads the rules, and waits a moment for the leader to have those and the head.

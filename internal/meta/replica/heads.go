@@ -29,5 +29,7 @@ func (r *Replica) NextHead(ctx context.Context, last tree.Snapshot) (head tree.S
 // AlsoReport adds another part's problems to the node's own. It comes before Run.
 func (r *Replica) AlsoReport(problems func() []*pb.Problem) { r.others = append(r.others, problems) }
 
-// ReportPlans adds the node's plans to its report. It comes before Run.
-func (r *Replica) ReportPlans(plans func() []*pb.PlanReport) { r.plans = plans }
+// ReportWork adds the node's plans, and the queued jobs' inputs, to its report. It comes before Run.
+func (r *Replica) ReportWork(plans func() []*pb.PlanReport, inputs func() []*pb.InputReport) {
+	r.plans, r.inputs = plans, inputs
+}

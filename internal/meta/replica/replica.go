@@ -64,7 +64,8 @@ type Replica struct {
 	// Those of evacuation are told to the source, and reach everyone in its report.
 	failures, linkFailure, readerFailure, stuck trouble.Log
 	others                                      []func() []*pb.Problem
-	plans                                       func() []*pb.PlanReport // nil on a mirror
+	plans                                       func() []*pb.PlanReport  // nil on a mirror
+	inputs                                      func() []*pb.InputReport // likewise
 
 	mu         monitor.Monitor
 	history    tree.History   // the catalog's snapshots

@@ -162,8 +162,9 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 		control = r.control.Report(ctx)
 	}
 	var plans []*pb.PlanReport
+	var inputs []*pb.InputReport
 	if r.plans != nil {
-		plans = r.plans()
+		plans, inputs = r.plans(), r.inputs()
 	}
 	progress := r.receiver.Progress()
 	r.mu.Lock()
@@ -171,7 +172,7 @@ func (r *Replica) Status(ctx context.Context, _ *pb.Empty) (*pb.ReplicaReport, e
 	report := &pb.ReplicaReport{
 		Node: r.cfg.Node.Name, Leading: r.leading, Head: cmp.Or(control.Head, pb.FromSnapshot(r.headLocked())), LagSeconds: r.lagLocked().Seconds(),
 		Transfer: r.transfers.soFar(progress), LastTransfer: r.transfers.last, Seed: r.transfers.seed,
-		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(), Slow: r.echoes.slow(), Plans: plans,
+		Source: r.report.SourceReport, Control: control, TreePath: r.treePath.known.Load(), Slow: r.echoes.slow(), Plans: plans, Inputs: inputs,
 		Problems: slices.Concat(control.Problems, r.linkFailure.List(), r.readerFailure.List(), r.ownProblemsLocked(), r.missingLocked(), r.report.GetProblems()),
 	}
 	if report.Source != nil {

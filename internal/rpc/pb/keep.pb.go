@@ -122,7 +122,7 @@ func (x KeepOrder_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use KeepOrder_Verb.Descriptor instead.
 func (KeepOrder_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{7, 0}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Rule is what one user keeps under one name.
@@ -548,6 +548,287 @@ func (x *RuleReport) GetFetchedBytes() int64 {
 	return 0
 }
 
+type InputQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Inputs        []*Input               `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"` // each user's in the order in which they should be fetched
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputQueue) Reset() {
+	*x = InputQueue{}
+	mi := &file_farsnap_v4_keep_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputQueue) ProtoMessage() {}
+
+func (x *InputQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_keep_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputQueue.ProtoReflect.Descriptor instead.
+func (*InputQueue) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InputQueue) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *InputQueue) GetInputs() []*Input {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+// Input is a rule that jobs wait for. It may have yet to be made.
+type Input struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Jobs          []uint64               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // the first few
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Input) Reset() {
+	*x = Input{}
+	mi := &file_farsnap_v4_keep_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Input) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Input) ProtoMessage() {}
+
+func (x *Input) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_keep_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Input.ProtoReflect.Descriptor instead.
+func (*Input) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Input) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Input) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Input) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type InputReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inputs        []*InputReport         `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"` // in the order in which they are fetched; those without a rule are left out
+	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputReports) Reset() {
+	*x = InputReports{}
+	mi := &file_farsnap_v4_keep_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputReports) ProtoMessage() {}
+
+func (x *InputReports) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_keep_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputReports.ProtoReflect.Descriptor instead.
+func (*InputReports) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *InputReports) GetInputs() []*InputReport {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *InputReports) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+type InputReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Input         *Input                 `protobuf:"bytes,1,opt,name=input,proto3" json:"input,omitempty"`
+	Cluster       string                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	State         RuleState              `protobuf:"varint,4,opt,name=state,proto3,enum=farsnap.v4.RuleState" json:"state,omitempty"` // COUNTING until it is known how much is cold
+	Problem       *Problem               `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	KeptIn        uint64                 `protobuf:"varint,6,opt,name=kept_in,json=keptIn,proto3" json:"kept_in,omitempty"`          // the last snapshot for which every file has been tried
+	ColdBytes     int64                  `protobuf:"varint,7,opt,name=cold_bytes,json=coldBytes,proto3" json:"cold_bytes,omitempty"` // when it was counted; -1 if that is hidden
+	Percent       int32                  `protobuf:"varint,8,opt,name=percent,proto3" json:"percent,omitempty"`                      // of those that have been fetched
+	Ahead         int32                  `protobuf:"varint,9,opt,name=ahead,proto3" json:"ahead,omitempty"`                          // the inputs that come first
+	Seconds       float64                `protobuf:"fixed64,10,opt,name=seconds,proto3" json:"seconds,omitempty"`                    // until it is expected to be ready; 0 if the queue has no rate
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputReport) Reset() {
+	*x = InputReport{}
+	mi := &file_farsnap_v4_keep_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputReport) ProtoMessage() {}
+
+func (x *InputReport) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_keep_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputReport.ProtoReflect.Descriptor instead.
+func (*InputReport) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *InputReport) GetInput() *Input {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *InputReport) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *InputReport) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *InputReport) GetState() RuleState {
+	if x != nil {
+		return x.State
+	}
+	return RuleState_RULE_STATE_COUNTING
+}
+
+func (x *InputReport) GetProblem() *Problem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
+}
+
+func (x *InputReport) GetKeptIn() uint64 {
+	if x != nil {
+		return x.KeptIn
+	}
+	return 0
+}
+
+func (x *InputReport) GetColdBytes() int64 {
+	if x != nil {
+		return x.ColdBytes
+	}
+	return 0
+}
+
+func (x *InputReport) GetPercent() int32 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *InputReport) GetAhead() int32 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *InputReport) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 type RuledFiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"` // block.PackIDs; at most 8,192
@@ -557,7 +838,7 @@ type RuledFiles struct {
 
 func (x *RuledFiles) Reset() {
 	*x = RuledFiles{}
-	mi := &file_farsnap_v4_keep_proto_msgTypes[5]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +850,7 @@ func (x *RuledFiles) String() string {
 func (*RuledFiles) ProtoMessage() {}
 
 func (x *RuledFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_keep_proto_msgTypes[5]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +863,7 @@ func (x *RuledFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuledFiles.ProtoReflect.Descriptor instead.
 func (*RuledFiles) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RuledFiles) GetIds() []byte {
@@ -606,7 +887,7 @@ type MarkState struct {
 
 func (x *MarkState) Reset() {
 	*x = MarkState{}
-	mi := &file_farsnap_v4_keep_proto_msgTypes[6]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +899,7 @@ func (x *MarkState) String() string {
 func (*MarkState) ProtoMessage() {}
 
 func (x *MarkState) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_keep_proto_msgTypes[6]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +912,7 @@ func (x *MarkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkState.ProtoReflect.Descriptor instead.
 func (*MarkState) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MarkState) GetRun() uint64 {
@@ -692,7 +973,7 @@ type KeepOrder struct {
 
 func (x *KeepOrder) Reset() {
 	*x = KeepOrder{}
-	mi := &file_farsnap_v4_keep_proto_msgTypes[7]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +985,7 @@ func (x *KeepOrder) String() string {
 func (*KeepOrder) ProtoMessage() {}
 
 func (x *KeepOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_keep_proto_msgTypes[7]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +998,7 @@ func (x *KeepOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepOrder.ProtoReflect.Descriptor instead.
 func (*KeepOrder) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeepOrder) GetVerb() KeepOrder_Verb {
@@ -778,7 +1059,7 @@ type KeepProgress struct {
 
 func (x *KeepProgress) Reset() {
 	*x = KeepProgress{}
-	mi := &file_farsnap_v4_keep_proto_msgTypes[8]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1071,7 @@ func (x *KeepProgress) String() string {
 func (*KeepProgress) ProtoMessage() {}
 
 func (x *KeepProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_keep_proto_msgTypes[8]
+	mi := &file_farsnap_v4_keep_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1084,7 @@ func (x *KeepProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepProgress.ProtoReflect.Descriptor instead.
 func (*KeepProgress) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_keep_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeepProgress) GetReport() []byte {
@@ -863,7 +1144,31 @@ const file_farsnap_v4_keep_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x01(\x03R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12-\n" +
 	"\aproblem\x18\x05 \x01(\v2\x13.farsnap.v4.ProblemR\aproblem\x12#\n" +
-	"\rfetched_bytes\x18\x06 \x01(\x03R\ffetchedBytes\"\x1e\n" +
+	"\rfetched_bytes\x18\x06 \x01(\x03R\ffetchedBytes\"Q\n" +
+	"\n" +
+	"InputQueue\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12)\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x11.farsnap.v4.InputR\x06inputs\"A\n" +
+	"\x05Input\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
+	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\"[\n" +
+	"\fInputReports\x12/\n" +
+	"\x06inputs\x18\x01 \x03(\v2\x17.farsnap.v4.InputReportR\x06inputs\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"\xc2\x02\n" +
+	"\vInputReport\x12'\n" +
+	"\x05input\x18\x01 \x01(\v2\x11.farsnap.v4.InputR\x05input\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12+\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x15.farsnap.v4.RuleStateR\x05state\x12-\n" +
+	"\aproblem\x18\x05 \x01(\v2\x13.farsnap.v4.ProblemR\aproblem\x12\x17\n" +
+	"\akept_in\x18\x06 \x01(\x04R\x06keptIn\x12\x1d\n" +
+	"\n" +
+	"cold_bytes\x18\a \x01(\x03R\tcoldBytes\x12\x18\n" +
+	"\apercent\x18\b \x01(\x05R\apercent\x12\x14\n" +
+	"\x05ahead\x18\t \x01(\x05R\x05ahead\x12\x18\n" +
+	"\aseconds\x18\n" +
+	" \x01(\x01R\aseconds\"\x1e\n" +
 	"\n" +
 	"RuledFiles\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xc0\x01\n" +
@@ -901,11 +1206,12 @@ const file_farsnap_v4_keep_proto_rawDesc = "" +
 	"\x13RULE_STATE_FETCHING\x10\x01\x12\x13\n" +
 	"\x0fRULE_STATE_KEPT\x10\x02\x12\x14\n" +
 	"\x10RULE_STATE_UNFIT\x10\x03\x12\x16\n" +
-	"\x12RULE_STATE_FAILING\x10\x042\xaf\x01\n" +
+	"\x12RULE_STATE_FAILING\x10\x042\xea\x01\n" +
 	"\x05Rules\x128\n" +
 	"\x04List\x12\x18.farsnap.v4.RulesRequest\x1a\x16.farsnap.v4.RulesReply\x123\n" +
 	"\x06Change\x12\x16.farsnap.v4.RuleChange\x1a\x11.farsnap.v4.Empty\x127\n" +
-	"\x05Cover\x12\x16.farsnap.v4.RuledFiles\x1a\x16.farsnap.v4.RuledFiles2v\n" +
+	"\x05Cover\x12\x16.farsnap.v4.RuledFiles\x1a\x16.farsnap.v4.RuledFiles\x129\n" +
+	"\x05Queue\x12\x16.farsnap.v4.InputQueue\x1a\x18.farsnap.v4.InputReports2v\n" +
 	"\x05Marks\x12:\n" +
 	"\x04Mark\x12\x18.farsnap.v4.BlockRequest\x1a\x16.farsnap.v4.BlockReply0\x01\x121\n" +
 	"\x05State\x12\x11.farsnap.v4.Empty\x1a\x15.farsnap.v4.MarkState2F\n" +
@@ -925,7 +1231,7 @@ func file_farsnap_v4_keep_proto_rawDescGZIP() []byte {
 }
 
 var file_farsnap_v4_keep_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_farsnap_v4_keep_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_farsnap_v4_keep_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_farsnap_v4_keep_proto_goTypes = []any{
 	(RuleState)(0),       // 0: farsnap.v4.RuleState
 	(KeepOrder_Verb)(0),  // 1: farsnap.v4.KeepOrder.Verb
@@ -934,44 +1240,55 @@ var file_farsnap_v4_keep_proto_goTypes = []any{
 	(*RulesRequest)(nil), // 4: farsnap.v4.RulesRequest
 	(*RulesReply)(nil),   // 5: farsnap.v4.RulesReply
 	(*RuleReport)(nil),   // 6: farsnap.v4.RuleReport
-	(*RuledFiles)(nil),   // 7: farsnap.v4.RuledFiles
-	(*MarkState)(nil),    // 8: farsnap.v4.MarkState
-	(*KeepOrder)(nil),    // 9: farsnap.v4.KeepOrder
-	(*KeepProgress)(nil), // 10: farsnap.v4.KeepProgress
-	(*Owner)(nil),        // 11: farsnap.v4.Owner
-	(*Problem)(nil),      // 12: farsnap.v4.Problem
-	(*WarmTarget)(nil),   // 13: farsnap.v4.WarmTarget
-	(*BlockRequest)(nil), // 14: farsnap.v4.BlockRequest
-	(*Empty)(nil),        // 15: farsnap.v4.Empty
-	(*BlockReply)(nil),   // 16: farsnap.v4.BlockReply
+	(*InputQueue)(nil),   // 7: farsnap.v4.InputQueue
+	(*Input)(nil),        // 8: farsnap.v4.Input
+	(*InputReports)(nil), // 9: farsnap.v4.InputReports
+	(*InputReport)(nil),  // 10: farsnap.v4.InputReport
+	(*RuledFiles)(nil),   // 11: farsnap.v4.RuledFiles
+	(*MarkState)(nil),    // 12: farsnap.v4.MarkState
+	(*KeepOrder)(nil),    // 13: farsnap.v4.KeepOrder
+	(*KeepProgress)(nil), // 14: farsnap.v4.KeepProgress
+	(*Owner)(nil),        // 15: farsnap.v4.Owner
+	(*Problem)(nil),      // 16: farsnap.v4.Problem
+	(*WarmTarget)(nil),   // 17: farsnap.v4.WarmTarget
+	(*BlockRequest)(nil), // 18: farsnap.v4.BlockRequest
+	(*Empty)(nil),        // 19: farsnap.v4.Empty
+	(*BlockReply)(nil),   // 20: farsnap.v4.BlockReply
 }
 var file_farsnap_v4_keep_proto_depIdxs = []int32{
-	11, // 0: farsnap.v4.Rule.owner:type_name -> farsnap.v4.Owner
+	15, // 0: farsnap.v4.Rule.owner:type_name -> farsnap.v4.Owner
 	2,  // 1: farsnap.v4.RuleChange.put:type_name -> farsnap.v4.Rule
 	2,  // 2: farsnap.v4.RuleChange.remove:type_name -> farsnap.v4.Rule
 	6,  // 3: farsnap.v4.RulesReply.rules:type_name -> farsnap.v4.RuleReport
 	2,  // 4: farsnap.v4.RuleReport.rule:type_name -> farsnap.v4.Rule
 	0,  // 5: farsnap.v4.RuleReport.state:type_name -> farsnap.v4.RuleState
-	12, // 6: farsnap.v4.RuleReport.problem:type_name -> farsnap.v4.Problem
-	1,  // 7: farsnap.v4.KeepOrder.verb:type_name -> farsnap.v4.KeepOrder.Verb
-	13, // 8: farsnap.v4.KeepOrder.targets:type_name -> farsnap.v4.WarmTarget
-	4,  // 9: farsnap.v4.Rules.List:input_type -> farsnap.v4.RulesRequest
-	3,  // 10: farsnap.v4.Rules.Change:input_type -> farsnap.v4.RuleChange
-	7,  // 11: farsnap.v4.Rules.Cover:input_type -> farsnap.v4.RuledFiles
-	14, // 12: farsnap.v4.Marks.Mark:input_type -> farsnap.v4.BlockRequest
-	15, // 13: farsnap.v4.Marks.State:input_type -> farsnap.v4.Empty
-	9,  // 14: farsnap.v4.Keeping.Keep:input_type -> farsnap.v4.KeepOrder
-	5,  // 15: farsnap.v4.Rules.List:output_type -> farsnap.v4.RulesReply
-	15, // 16: farsnap.v4.Rules.Change:output_type -> farsnap.v4.Empty
-	7,  // 17: farsnap.v4.Rules.Cover:output_type -> farsnap.v4.RuledFiles
-	16, // 18: farsnap.v4.Marks.Mark:output_type -> farsnap.v4.BlockReply
-	8,  // 19: farsnap.v4.Marks.State:output_type -> farsnap.v4.MarkState
-	10, // 20: farsnap.v4.Keeping.Keep:output_type -> farsnap.v4.KeepProgress
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 6: farsnap.v4.RuleReport.problem:type_name -> farsnap.v4.Problem
+	8,  // 7: farsnap.v4.InputQueue.inputs:type_name -> farsnap.v4.Input
+	10, // 8: farsnap.v4.InputReports.inputs:type_name -> farsnap.v4.InputReport
+	8,  // 9: farsnap.v4.InputReport.input:type_name -> farsnap.v4.Input
+	0,  // 10: farsnap.v4.InputReport.state:type_name -> farsnap.v4.RuleState
+	16, // 11: farsnap.v4.InputReport.problem:type_name -> farsnap.v4.Problem
+	1,  // 12: farsnap.v4.KeepOrder.verb:type_name -> farsnap.v4.KeepOrder.Verb
+	17, // 13: farsnap.v4.KeepOrder.targets:type_name -> farsnap.v4.WarmTarget
+	4,  // 14: farsnap.v4.Rules.List:input_type -> farsnap.v4.RulesRequest
+	3,  // 15: farsnap.v4.Rules.Change:input_type -> farsnap.v4.RuleChange
+	11, // 16: farsnap.v4.Rules.Cover:input_type -> farsnap.v4.RuledFiles
+	7,  // 17: farsnap.v4.Rules.Queue:input_type -> farsnap.v4.InputQueue
+	18, // 18: farsnap.v4.Marks.Mark:input_type -> farsnap.v4.BlockRequest
+	19, // 19: farsnap.v4.Marks.State:input_type -> farsnap.v4.Empty
+	13, // 20: farsnap.v4.Keeping.Keep:input_type -> farsnap.v4.KeepOrder
+	5,  // 21: farsnap.v4.Rules.List:output_type -> farsnap.v4.RulesReply
+	19, // 22: farsnap.v4.Rules.Change:output_type -> farsnap.v4.Empty
+	11, // 23: farsnap.v4.Rules.Cover:output_type -> farsnap.v4.RuledFiles
+	9,  // 24: farsnap.v4.Rules.Queue:output_type -> farsnap.v4.InputReports
+	20, // 25: farsnap.v4.Marks.Mark:output_type -> farsnap.v4.BlockReply
+	12, // 26: farsnap.v4.Marks.State:output_type -> farsnap.v4.MarkState
+	14, // 27: farsnap.v4.Keeping.Keep:output_type -> farsnap.v4.KeepProgress
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_keep_proto_init() }
@@ -983,14 +1300,14 @@ func file_farsnap_v4_keep_proto_init() {
 	file_farsnap_v4_control_proto_init()
 	file_farsnap_v4_store_proto_init()
 	file_farsnap_v4_warm_proto_init()
-	file_farsnap_v4_keep_proto_msgTypes[7].OneofWrappers = []any{}
+	file_farsnap_v4_keep_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_keep_proto_rawDesc), len(file_farsnap_v4_keep_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -22,6 +22,7 @@ const (
 	Rules_List_FullMethodName   = "/farsnap.v4.Rules/List"
 	Rules_Change_FullMethodName = "/farsnap.v4.Rules/Change"
 	Rules_Cover_FullMethodName  = "/farsnap.v4.Rules/Cover"
+	Rules_Queue_FullMethodName  = "/farsnap.v4.Rules/Queue"
 )
 
 // RulesClient is the client API for Rules service.
@@ -37,6 +38,9 @@ type RulesClient interface {
 	Change(ctx context.Context, in *RuleChange, opts ...grpc.CallOption) (*Empty, error)
 	// Cover takes any one block of each of some files, and returns those that a rule has, or may have.
 	Cover(ctx context.Context, in *RuledFiles, opts ...grpc.CallOption) (*RuledFiles, error)
+	// Queue says which rules a cluster's jobs are waiting for. Those take the link one at a time, on a share of their own.
+	// It is a hint, which lasts until the cluster's next call, and for some seconds at most.
+	Queue(ctx context.Context, in *InputQueue, opts ...grpc.CallOption) (*InputReports, error)
 }
 
 type rulesClient struct {
@@ -77,6 +81,16 @@ func (c *rulesClient) Cover(ctx context.Context, in *RuledFiles, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *rulesClient) Queue(ctx context.Context, in *InputQueue, opts ...grpc.CallOption) (*InputReports, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InputReports)
+	err := c.cc.Invoke(ctx, Rules_Queue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RulesServer is the server API for Rules service.
 // All implementations must embed UnimplementedRulesServer
 // for forward compatibility.
@@ -90,6 +104,9 @@ type RulesServer interface {
 	Change(context.Context, *RuleChange) (*Empty, error)
 	// Cover takes any one block of each of some files, and returns those that a rule has, or may have.
 	Cover(context.Context, *RuledFiles) (*RuledFiles, error)
+	// Queue says which rules a cluster's jobs are waiting for. Those take the link one at a time, on a share of their own.
+	// It is a hint, which lasts until the cluster's next call, and for some seconds at most.
+	Queue(context.Context, *InputQueue) (*InputReports, error)
 	mustEmbedUnimplementedRulesServer()
 }
 
@@ -108,6 +125,9 @@ func (UnimplementedRulesServer) Change(context.Context, *RuleChange) (*Empty, er
 }
 func (UnimplementedRulesServer) Cover(context.Context, *RuledFiles) (*RuledFiles, error) {
 	return nil, status.Error(codes.Unimplemented, "method Cover not implemented")
+}
+func (UnimplementedRulesServer) Queue(context.Context, *InputQueue) (*InputReports, error) {
+	return nil, status.Error(codes.Unimplemented, "method Queue not implemented")
 }
 func (UnimplementedRulesServer) mustEmbedUnimplementedRulesServer() {}
 func (UnimplementedRulesServer) testEmbeddedByValue()               {}
@@ -184,6 +204,24 @@ func _Rules_Cover_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rules_Queue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InputQueue)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RulesServer).Queue(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rules_Queue_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RulesServer).Queue(ctx, req.(*InputQueue))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Rules_ServiceDesc is the grpc.ServiceDesc for Rules service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -203,6 +241,10 @@ var Rules_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Cover",
 			Handler:    _Rules_Cover_Handler,
 		},
+		{
+			MethodName: "Queue",
+			Handler:    _Rules_Queue_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "farsnap/v4/keep.proto",
@@ -220,6 +262,7 @@ const (
 // Marks is the stores' part in that.
 type MarksClient interface {
 	// Mark is Store.Hydrate onto this store's own disk. The store then calls Rules.Cover before it evicts the blocks.
+	// With `hydrated_only`, those that it lacks are answered as gone.
 	Mark(ctx context.Context, in *BlockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BlockReply], error)
 	State(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MarkState, error)
 }
@@ -268,6 +311,7 @@ func (c *marksClient) State(ctx context.Context, in *Empty, opts ...grpc.CallOpt
 // Marks is the stores' part in that.
 type MarksServer interface {
 	// Mark is Store.Hydrate onto this store's own disk. The store then calls Rules.Cover before it evicts the blocks.
+	// With `hydrated_only`, those that it lacks are answered as gone.
 	Mark(*BlockRequest, grpc.ServerStreamingServer[BlockReply]) error
 	State(context.Context, *Empty) (*MarkState, error)
 	mustEmbedUnimplementedMarksServer()

@@ -51,6 +51,10 @@ func redactOne(message proto.Message, uid uint32) {
 		if !asks || !m.OneUser { // They are sums of the sizes of files that only some askers may read.
 			m.AskedBytes, m.LandedBytes, m.WireBytes = -1, -1, -1
 		}
+	case *InputReport:
+		if m.Input != nil && m.Input.Uid != uid {
+			m.ColdBytes, m.Problem, m.Input.Name = -1, nil, nil
+		}
 	case *ReplicaReport: // It repeats the source's problems.
 		for _, p := range m.Problems {
 			if p.Public != "" || slices.ContainsFunc(m.Source.GetProblems(), func(q *Problem) bool { return proto.Equal(p, q) }) {

@@ -284,6 +284,7 @@ type ReplicaReport struct {
 	TreePath         *TreePath            `protobuf:"bytes,13,opt,name=tree_path,json=treePath,proto3" json:"tree_path,omitempty"` // absent if this node has never heard from the source
 	Slow             []string             `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`                         // the addresses of nodes that answer this one, but late
 	Plans            []*PlanReport        `protobuf:"bytes,54,rep,name=plans,proto3" json:"plans,omitempty"`
+	Inputs           []*InputReport       `protobuf:"bytes,55,rep,name=inputs,proto3" json:"inputs,omitempty"` // only the leader has any
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *ReplicaReport) GetSlow() []string {
 func (x *ReplicaReport) GetPlans() []*PlanReport {
 	if x != nil {
 		return x.Plans
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetInputs() []*InputReport {
+	if x != nil {
+		return x.Inputs
 	}
 	return nil
 }
@@ -717,7 +725,7 @@ var File_farsnap_v4_replica_proto protoreflect.FileDescriptor
 const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18farsnap/v4/replica.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x16farsnap/v4/plans.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"f\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\x1a\x18farsnap/v4/control.proto\x1a\x15farsnap/v4/keep.proto\x1a\x16farsnap/v4/plans.proto\x1a\x17farsnap/v4/source.proto\x1a\x19farsnap/v4/transfer.proto\"f\n" +
 	"\n" +
 	"FreshReply\x12*\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x12.farsnap.v4.TicketR\x06ticket\x12\x1a\n" +
@@ -741,7 +749,7 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\n" +
 	"sync_nanos\x18\x0e \x01(\x03R\tsyncNanos\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDiskJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xa7\x05\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xd8\x05\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12(\n" +
@@ -759,7 +767,8 @@ const file_farsnap_v4_replica_proto_rawDesc = "" +
 	"\acontrol\x18\f \x01(\v2\x19.farsnap.v4.ControlReportR\acontrol\x121\n" +
 	"\ttree_path\x18\r \x01(\v2\x14.farsnap.v4.TreePathR\btreePath\x12\x12\n" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\x12,\n" +
-	"\x05plans\x186 \x03(\v2\x16.farsnap.v4.PlanReportR\x05plans\"\x1e\n" +
+	"\x05plans\x186 \x03(\v2\x16.farsnap.v4.PlanReportR\x05plans\x12/\n" +
+	"\x06inputs\x187 \x03(\v2\x17.farsnap.v4.InputReportR\x06inputs\"\x1e\n" +
 	"\bTreePath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\"\xc2\x01\n" +
 	"\x11CatalogNodeReport\x12\x12\n" +
@@ -819,9 +828,10 @@ var file_farsnap_v4_replica_proto_goTypes = []any{
 	(*SourceReport)(nil),      // 12: farsnap.v4.SourceReport
 	(*ControlReport)(nil),     // 13: farsnap.v4.ControlReport
 	(*PlanReport)(nil),        // 14: farsnap.v4.PlanReport
-	(*Empty)(nil),             // 15: farsnap.v4.Empty
-	(*HeadRequest)(nil),       // 16: farsnap.v4.HeadRequest
-	(*HeadReply)(nil),         // 17: farsnap.v4.HeadReply
+	(*InputReport)(nil),       // 15: farsnap.v4.InputReport
+	(*Empty)(nil),             // 16: farsnap.v4.Empty
+	(*HeadRequest)(nil),       // 17: farsnap.v4.HeadRequest
+	(*HeadReply)(nil),         // 18: farsnap.v4.HeadReply
 }
 var file_farsnap_v4_replica_proto_depIdxs = []int32{
 	8,  // 0: farsnap.v4.FreshReply.ticket:type_name -> farsnap.v4.Ticket
@@ -841,22 +851,23 @@ var file_farsnap_v4_replica_proto_depIdxs = []int32{
 	13, // 14: farsnap.v4.ReplicaReport.control:type_name -> farsnap.v4.ControlReport
 	4,  // 15: farsnap.v4.ReplicaReport.tree_path:type_name -> farsnap.v4.TreePath
 	14, // 16: farsnap.v4.ReplicaReport.plans:type_name -> farsnap.v4.PlanReport
-	6,  // 17: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
-	2,  // 18: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
-	15, // 19: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
-	16, // 20: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
-	8,  // 21: farsnap.v4.Replica.Fresh:input_type -> farsnap.v4.Ticket
-	15, // 22: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
-	2,  // 23: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
-	3,  // 24: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
-	17, // 25: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
-	0,  // 26: farsnap.v4.Replica.Fresh:output_type -> farsnap.v4.FreshReply
-	1,  // 27: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 17: farsnap.v4.ReplicaReport.inputs:type_name -> farsnap.v4.InputReport
+	6,  // 18: farsnap.v4.CatalogNodeReport.disk:type_name -> farsnap.v4.CatalogDisk
+	2,  // 19: farsnap.v4.Replica.Holdings:input_type -> farsnap.v4.NodeHoldings
+	16, // 20: farsnap.v4.Replica.Status:input_type -> farsnap.v4.Empty
+	17, // 21: farsnap.v4.Replica.Wait:input_type -> farsnap.v4.HeadRequest
+	8,  // 22: farsnap.v4.Replica.Fresh:input_type -> farsnap.v4.Ticket
+	16, // 23: farsnap.v4.Replica.AuditPins:input_type -> farsnap.v4.Empty
+	2,  // 24: farsnap.v4.Replica.Holdings:output_type -> farsnap.v4.NodeHoldings
+	3,  // 25: farsnap.v4.Replica.Status:output_type -> farsnap.v4.ReplicaReport
+	18, // 26: farsnap.v4.Replica.Wait:output_type -> farsnap.v4.HeadReply
+	0,  // 27: farsnap.v4.Replica.Fresh:output_type -> farsnap.v4.FreshReply
+	1,  // 28: farsnap.v4.Replica.AuditPins:output_type -> farsnap.v4.PinAudit
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_replica_proto_init() }
@@ -866,6 +877,7 @@ func file_farsnap_v4_replica_proto_init() {
 	}
 	file_farsnap_v4_common_proto_init()
 	file_farsnap_v4_control_proto_init()
+	file_farsnap_v4_keep_proto_init()
 	file_farsnap_v4_plans_proto_init()
 	file_farsnap_v4_source_proto_init()
 	file_farsnap_v4_transfer_proto_init()

@@ -67,3 +67,12 @@ func (r *Rule) Key() string { return fmt.Sprintf("%d/%+q", r.GetOwner().GetUid()
 
 // Account is what the rule's fetches are charged to. No pin has such a name.
 func (r *Rule) Account() string { return fmt.Sprintf("%d:(keep)", r.GetOwner().GetUid()) }
+
+// InputsJob stands for the job in the accounts of rules that jobs are waiting for. The link has a share for those.
+const InputsJob = "(inputs)"
+
+// InputsAccount replaces Account while jobs wait for the rule.
+func (r *Rule) InputsAccount() string { return fmt.Sprintf("%d:%s", r.GetOwner().GetUid(), InputsJob) }
+
+// RuleKey is the Rule.Key of an input.
+func (in *Input) RuleKey() string { return (&Rule{Owner: &Owner{Uid: in.Uid}, Name: in.Name}).Key() }

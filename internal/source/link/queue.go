@@ -1,10 +1,12 @@
 package link
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
 
+	"farsnap/internal/base/config"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/fair"
 	"farsnap/internal/rpc/pb"
@@ -14,7 +16,7 @@ import (
 
 // share is a division of the link. Each class is one, except that the small
 // files among waited reads have their own: there a wait is all of the cost. So has the
-// stores' own work, since evacuation is what keeps the source from filling.
+// stores' own work, since evacuation is what keeps the source from filling. So have queued jobs' inputs.
 type share int
 
 const (
@@ -24,7 +26,8 @@ const (
 	shareWaited           = share(pb.Class_CLASS_WAITED)
 	shareExpress    share = pb.BlockClasses
 	shareStores           = shareExpress + 1
-	shareTree             = shareStores + 1
+	shareInputs           = shareStores + 1
+	shareTree             = shareInputs + 1
 )
 
 // shareWeights are percentages, and so each share's floor when all are busy. They
@@ -111,6 +114,8 @@ func (r *request) share() share {
 		return shareTree
 	case !r.urgent && r.owner.user == "" && r.owner.job == pb.StoresAccount:
 		return shareStores
+	case r.class == pb.Class_CLASS_BACKGROUND && r.owner.job == pb.InputsJob:
+		return shareInputs
 	case !r.urgent:
 		return min(share(r.class), shareStream)
 	case r.express():
@@ -139,12 +144,26 @@ func (s *Server) flow(sh share) *fair.Flow[*request] {
 
 func (s *Server) shareWeightLocked(sh share) float64 {
 	switch {
+	case sh == shareInputs:
+		return s.inputsWeightLocked()
 	case sh == shareStream && s.squeezed > longestStart:
 		return agedStreamWeight
 	case sh == shareStream || sh == shareBackground:
 		return shareWeights[sh] * max(s.slowness, 1)
 	}
 	return shareWeights[sh]
+}
+
+// inputsWeightLocked gives the inputs their share, whichever others are busy. Streams always count, so that background work can't take the rest.
+func (s *Server) inputsWeightLocked() float64 {
+	others := s.shareWeightLocked(shareStream)
+	for sh := range shareTree + 1 {
+		if sh != shareInputs && sh != shareStream && s.busyLocked(sh) {
+			others += s.shareWeightLocked(sh)
+		}
+	}
+	percent := float64(cmp.Or(s.InputsPercent, config.DefaultInputsPercent))
+	return others * percent / (100 - percent)
 }
 
 // busyLocked counts the flows that are set aside too, since a lone store's window fills with the link's.
@@ -169,6 +188,7 @@ func (s *Server) ageStreamsLocked(elapsed time.Duration, rate int64) {
 	s.queue.SetCredit(int64(shareCredit / max(s.slowness, 1)))
 	s.flow(shareStream) // These set the weights.
 	s.flow(shareBackground)
+	s.flow(shareInputs)
 	s.queue.Age(starvedSeconds, fileHead)
 }
 
@@ -296,7 +316,14 @@ func (s *Server) earliestLocked(r *request, now time.Time) *request {
 func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request], now time.Time) {
 	r.since, r.item = now, flow.Push(r)
 	s.ledger.queue(r, 1)
-	s.waiting[r.share()]++
+	s.countWaitingLocked(r.share(), 1)
+}
+
+func (s *Server) countWaitingLocked(sh share, change int) {
+	was := s.busyLocked(sh)
+	if s.waiting[sh] += change; was != s.busyLocked(sh) && s.busyLocked(shareInputs) {
+		s.flow(shareInputs) // This sets the weight.
+	}
 }
 
 // withdrawLocked takes out a block that won't be sent from its place.
@@ -320,7 +347,7 @@ func (s *Server) dequeueLocked(r *request) {
 		r.postponed = nil
 	} else {
 		r.item.Remove()
-		s.waiting[r.share()]--
+		s.countWaitingLocked(r.share(), -1)
 	}
 	s.ledger.queue(r, -1)
 	if r.session != nil {

@@ -477,3 +477,16 @@ func TestAStreamRegainsTheTurnThatPassedAFailedStoresBlock(t *testing.T) {
 	d.ask(ahead, "b", blocks[30:32])
 	assert.Equal(t, []string{"a20", "c22", "d22"}, []string{next(), next(), next()}, "one turn, and only for an earlier block")
 }
+
+func TestQueuedJobsInputsHaveTheirShareBesideAnyClass(t *testing.T) {
+	for _, percent := range []int{10, 30, 75} {
+		d := newDesk(t)
+		d.InputsPercent = percent
+		d.ask(background, "9:"+pb.InputsJob, fileBlocks(noise, 9, 4<<30))
+		for i, class := range []pb.Class{ahead, lookAhead, waited} {
+			d.ask(class, fmt.Sprint(i, ":job"), fileBlocks(noise, 1+i, 1<<30))
+			d.take(200)
+			assert.InDelta(t, 10*percent, d.take(1000)[pb.InputsJob], 10, class)
+		}
+	}
+}

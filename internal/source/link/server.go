@@ -38,6 +38,8 @@ type Server struct {
 	// MayLimit why the operator can't change its settings. They may be replaced likewise.
 	Vouches  func(context.Context) bool
 	MayLimit func() error
+	// InputsPercent is config.Source.InputsPercent. It may be set likewise.
+	InputsPercent int
 
 	files       *files
 	sent        *sent.Memory

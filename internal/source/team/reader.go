@@ -67,7 +67,7 @@ func (m *Member) Read(ctx context.Context, listener net.Listener, d driver.Drive
 		return nil, err
 	}
 	links := link.NewServer(r.files.Open, int64(m.cfg.LinkRate), int64(m.cfg.ReadRate))
-	links.StillMatch = r.files.StillMatch
+	links.StillMatch, links.InputsPercent = r.files.StillMatch, m.cfg.InputsPercent
 	r.peers = newPeers(m, links, false)
 	r.link.Vouches, r.link.PathOf, r.link.MayLimit = func(context.Context) bool { return false }, r.files.PathOf, r.refer
 	if r.catalog, err = openCatalog(r.link); err != nil {

@@ -58,16 +58,30 @@ func (p pinner) keepRules(ctx context.Context, caller *local.Caller, order *pb.K
 	return task.Run(ctx)
 }
 
+func keepHere(ctx context.Context, cfg *config.Config, user *local.Caller, order *pb.KeepOrder, next func() ([]*pb.WarmTarget, error), progress func(keep.Report)) (keep.Report, error) {
+	p, err := newPinner(cfg, "", 1<<20)
+	if err != nil {
+		return keep.Report{}, err
+	}
+	defer p.site.Close()
+	defer p.leases.Close()
+	return p.keepRules(ctx, user, order, func(string) *lease.Lease { return nil }, next, func() {}, progress)
+}
+
+// KeepAs makes one rule of a user's, and needs no agent. It leaves out bad paths, and fails with FAILED_PRECONDITION if the rest don't fit.
+func KeepAs(ctx context.Context, cfg *config.Config, user *local.Caller, name []byte, paths []string) (keep.Report, error) {
+	targets, err := listOf(pb.WarmVerb_WARM_VERB_ESTIMATE, paths)
+	if err != nil {
+		return keep.Report{}, err
+	}
+	defer targets.Close()
+	return keepHere(ctx, cfg, user, &pb.KeepOrder{Verb: pb.KeepOrder_ADD, Name: name}, targets.Next, func(keep.Report) {})
+}
+
 // KeepRules runs `keep` with any config of the destination. With an error it returns the last report that it got.
 func KeepRules(ctx context.Context, cfg *config.Config, order *pb.KeepOrder, next func() ([]*pb.WarmTarget, error), progress func(keep.Report)) (r keep.Report, err error) {
 	if cfg.Agent == nil {
-		p, err := newPinner(cfg, "", 1<<20)
-		if err != nil {
-			return r, err
-		}
-		defer p.site.Close()
-		defer p.leases.Close()
-		r, err = p.keepRules(ctx, &local.Caller{}, order, func(string) *lease.Lease { return nil }, next, func() {}, progress)
+		r, err = keepHere(ctx, cfg, &local.Caller{}, order, next, progress)
 		return r, Plain(err)
 	}
 	c, err := Dial(cfg)

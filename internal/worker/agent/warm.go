@@ -157,17 +157,22 @@ func Warm(ctx context.Context, cfg *config.Config, order *pb.WarmOrder, targets 
 
 // WarmAs warms paths with a user's permissions, and needs no agent. A bad path is an error, but doesn't stop the others.
 func WarmAs(ctx context.Context, cfg *config.Config, user *local.Caller, pin string, paths []string) error {
-	order, list := &pb.WarmOrder{Verb: pb.WarmVerb_WARM_VERB_WARM, Pin: pin}, &bytes.Buffer{}
-	for _, path := range paths {
-		fmt.Fprintln(list, warm.Line(path))
-	}
-	targets, err := warm.NewTargets(order.Verb, nil, list)
+	order := &pb.WarmOrder{Verb: pb.WarmVerb_WARM_VERB_WARM, Pin: pin}
+	targets, err := listOf(order.Verb, paths)
 	if err != nil {
 		return err
 	}
 	defer targets.Close()
 	report, err := warmHere(ctx, cfg, user, order, targets, func(warm.Report) {})
 	return cmp.Or(err, report.Err())
+}
+
+func listOf(verb pb.WarmVerb, paths []string) (*warm.Targets, error) {
+	list := &bytes.Buffer{}
+	for _, path := range paths {
+		fmt.Fprintln(list, warm.Line(path))
+	}
+	return warm.NewTargets(verb, nil, list)
 }
 
 func warmHere(ctx context.Context, cfg *config.Config, user *local.Caller, order *pb.WarmOrder, targets *warm.Targets, progress func(warm.Report)) (warm.Report, error) {

@@ -76,7 +76,7 @@ func (t *Task) add(ctx context.Context) (report Report, err error) {
 		return Report{}, err
 	}
 	if i := slices.IndexFunc(listed.Rules, is(pb.RuleState_RULE_STATE_UNFIT)); i >= 0 {
-		return Report{}, errorOf(listed.Rules[i].Problem)
+		return Report{}, status.Error(codes.FailedPrecondition, errorOf(listed.Rules[i].Problem).Error())
 	}
 	if report = reportOf(listed); t.Order.Wait {
 		report, err = t.awaitKept(ctx, chosen)

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,11 +114,7 @@ func (t *tender) freshen(ctx context.Context, job *tended, marks string) (mayRun
 	if failure != nil {
 		text, mark = failure.Error(), staleMark
 	}
-	if err := job.tell(ctx, text); err != nil {
-		return false, err
-	}
-	job.waits = false
-	return failure == nil, job.mark(ctx, mark)
+	return failure == nil, job.conclude(ctx, text, mark)
 }
 
 // requireFresh finds the snapshot that a script has waited for. It waits now if the job was released early, and for each tree but the first.
@@ -135,12 +132,7 @@ func (s *step) requireFresh(ctx context.Context, cfg *config.Config, timeout tim
 		return nil
 	}
 	if strings.Contains(marks, staleMark) {
-		why := "no fresh snapshot came in time"
-		comment, _ := readComment(asking, s.job)
-		if told := toldText.FindStringSubmatch(comment); told != nil {
-			why = told[1]
-		}
-		return freshError(errors.New(why + "; submit the job again"))
+		return freshError(errors.New(cmp.Or(readTold(asking, s.job), "no fresh snapshot came in time") + "; submit the job again"))
 	}
 	agent.AwaitRestart(ctx, cfg)
 	conn, err := agent.Destination(cfg)

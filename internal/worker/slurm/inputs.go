@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,14 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/abspath"
-	"farsnap/internal/base/monitor"
-	"farsnap/internal/rpc/pb"
-	"farsnap/internal/worker/agent"
-	"farsnap/internal/worker/local"
 	"farsnap/internal/worker/mounts"
 )
 
-// This file serves --farsnap-warm. The sweep warms a waiting job's inputs with its user's rights: see journal/queued-inputs.md.
+// This file serves --farsnap-warm where a job is submitted, and where it starts. The sweep's part is in fetch.go.
 
 const (
 	warmVariable  = "SLURM_FARSNAP_WARM"
@@ -84,47 +79,6 @@ func isInView(path string) bool {
 	return table.ViewOrUnder(spot.Mount) != ""
 }
 
-// turns takes each user's jobs one after another, so that their first starts early. That also bounds the sweep's memory.
-// Users don't take turns with each other, since a warm may wait for the link for hours.
-type turns struct {
-	mu     monitor.Monitor
-	queues map[uint32][]uint64 // jobs, by user; the first is under way
-}
-
-// join puts a job last in its user's queue.
-func (t *turns) join(job queued) (leave func()) {
-	t.mu.Update(func() { t.queues[job.uid] = append(t.queues[job.uid], job.leader) })
-	return func() {
-		t.mu.Update(func() {
-			if t.queues[job.uid] = slices.DeleteFunc(t.queues[job.uid], func(id uint64) bool { return id == job.leader }); len(t.queues[job.uid]) == 0 {
-				delete(t.queues, job.uid)
-			}
-		})
-	}
-}
-
-// warm fails only if the job can't be told that its warm has.
-func (t *tender) warm(ctx context.Context, job *tended) error {
-	if !t.turns.mu.Await(ctx, func() bool { return t.turns.queues[job.uid][0] == job.leader }) {
-		return ctx.Err()
-	}
-	pin, inputs := submissionOf(job.env).name, job.env[warmVariable]
-	if pin != "" {
-		if state, _ := t.site.Control().Find(ctx, &pb.FindRequest{Name: pin, Uid: job.uid}); !state.GetLive() {
-			pin = "" // The job will make it, on the newest snapshot.
-		}
-	}
-	gids, failure := groupsOf(ctx, job.uid)
-	if failure == nil {
-		failure = agent.WarmAs(ctx, t.cfg, &local.Caller{UID: job.uid, GIDs: gids}, pin, strings.Split(inputs[:min(len(inputs), maxInputBytes)], "\n"))
-	}
-	if failure == nil || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	slog.Warn("not all of a job's inputs could be warmed", "job", job.leader, "error", failure)
-	return job.mark(ctx, coldMark) // The job can fetch for itself.
-}
-
 // groupsOf asks `id`, since this program reads only /etc/group.
 func groupsOf(ctx context.Context, uid uint32) (gids []uint32, err error) {
 	output, err := command(ctx, "id", "-G", fmt.Sprint(uid))
@@ -143,6 +97,6 @@ func (s *step) warnIfCold(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	if marks, _ := readMarks(ctx, s.job); strings.Contains(marks, coldMark) {
-		fmt.Fprintln(os.Stderr, "farsnap: not all that --farsnap-warm names could be warmed; `farsnap warm` with those paths says why")
+		fmt.Fprintln(os.Stderr, "farsnap:", cmp.Or(readTold(ctx, s.job), errCold.Error()))
 	}
 }

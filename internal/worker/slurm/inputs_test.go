@@ -29,17 +29,19 @@ func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
 	stopped := r.submit(t, "echo ran", "--hold", "--farsnap-warm=version")
 	ok(t, r.as(t, root, "scontrol", "hold", stopped.id))
 
-	// Another user's later job shows that the sweep has seen these. Alice's second waits its turn, though it needs nothing.
+	// Another user's later job shows that the sweep has seen these. Alice's second needs nothing, so it waits for no turn.
 	other := &job{rig: r, t: t, id: ok(t, r.as(t, bob, "sbatch", "--parsable", "--output=/dev/null", "--hold", "--farsnap-warm=version", "--wrap", "true"))}
 	other.awaitState("COMPLETED")
+	second.awaitLines("ran", "ran")
+	first.awaitField("comment", "[farsnap: inputs 0% fetched; nothing is arriving]")
 	first.awaitState("PENDING")
-	second.awaitState("PENDING")
+	r.awaitStatus(t, bob, `kestrel `+first.id+` +"games" +fetching +0% +-`)
+	r.awaitStatus(t, alice, `fetching +0% of \d+ B`)
 
 	r.stopSweep()
 	r.startSweep(t)
 	require.NoError(t, r.Start(t.Context(), "source"))
 	first.awaitLines("ran")
-	second.awaitLines("ran", "ran")
 	closed.awaitState("COMPLETED")
 	assert.Contains(t, closed.log(), "not all that --farsnap-warm names")
 	assert.Equal(t, []bool{false, false, true}, []bool{isCold("cold"), isCold("project"), isCold("private")})
@@ -48,6 +50,69 @@ func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
 	})
 	assert.Contains(t, ok(t, r.as(t, root, "scontrol", "show", "job", stopped.id)), "JobHeldAdmin")
 	refused(t, r.as(t, alice, "srun", "--farsnap-warm=cold", "true"), "only for sbatch")
+}
+
+// awaitStatus ignores the exit status, which only says that there is a problem.
+func (r *rig) awaitStatus(t *testing.T, uid uint32, pattern string) {
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		output, _ := r.as(t, uid, "farsnap", "status").Output()
+		assert.Regexp(c, pattern, string(output))
+	}, soon, tick)
+}
+
+func TestInputsHaveTheirRoomUntilTheirJobsEnd(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, smallStore, time.Hour)
+	for name, megabytes := range map[string]int{"a": 12, "b": 12, "huge": 40} {
+		write(t, r.sources+"/next/"+name, strings.Repeat(name[:1], megabytes*1_000_000))
+	}
+	old := r.snapshot(t)
+	rules := func() int {
+		return strings.Count(ok(t, r.as(t, alice, "farsnap", "keep", "--list")), "slurm-inputs/kestrel/")
+	}
+	submit := func(input string, flags ...string) *job {
+		return r.submit(t, "echo ran; GATE", append(flags, "--hold", "--farsnap-warm="+input)...)
+	}
+
+	huge := submit("huge")
+	huge.open()
+	huge.awaitState("COMPLETED")
+	assert.Contains(t, huge.log(), "doesn't fit in the room that the stores have for you")
+
+	first, alike, second, small := submit("a"), submit("a"), submit("b"), submit("version")
+	for _, j := range []*job{first, alike, small} {
+		j.awaitLines("ran")
+	}
+	second.awaitField("comment", "wait for the room")
+	await(t, "one rule for each input", func() bool { return rules() == 2 })
+	r.stopSweep()
+	r.startSweep(t, "--held-for=0s")
+	first.open()
+	first.awaitState("COMPLETED")
+	evicted, _ := r.as(t, root, "farsnap", "evict", "a").CombinedOutput()
+	assert.Contains(t, string(evicted), "evicted 0 B")
+	second.awaitState("PENDING")
+	alike.open()
+	second.awaitLines("ran")
+	second.open()
+	small.open()
+	await(t, "the end of all rules", func() bool { return rules() == 0 })
+
+	never := submit("a", "--begin=now+1hour")
+	never.awaitField("admin_comment", "farsnap:warmed")
+	assert.Equal(t, 1, rules())
+	ok(t, r.as(t, alice, "scontrol", "hold", never.id))
+	await(t, "the lapse of a held job's rule", func() bool { return rules() == 0 })
+
+	ok(t, r.as(t, alice, "farsnap", "pin", "old"))
+	r.snapshot(t)
+	pinned := r.submit(t, "GATE; cat $DATA/cold", "--hold", "--farsnap-warm=cold", "--farsnap-pin=old")
+	pinned.awaitState("RUNNING")
+	require.NoError(t, r.Kill("source"))
+	pinned.open()
+	await(t, "the older pin's input", func() bool { return strings.HasSuffix(pinned.log(), old+"\n") })
 }
 
 func TestWaitingWarmsHoldUpNoOtherUser(t *testing.T) {

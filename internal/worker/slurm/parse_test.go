@@ -10,7 +10,7 @@ import (
 
 const sampleQueue = `7 1000 kestrel 7 N/A N/A 0 RUNNING
 9 1000 kestrel 8 1 N/A 1 COMPLETING
-8 1000 kestrel 8 2-4%1 N/A 0 PENDING
+8 1000 kestrel 8 2-4%1 N/A 0 PENDING 4294901759 -5 JobHeldUser and more
 10 5 kestrel 10 N/A 10 2 RUNNING
 11 5 kestrel 11 N/A 10 2 RUNNING
 `
@@ -19,11 +19,11 @@ func TestParseQueue(t *testing.T) {
 	queue, err := parseQueue(sampleQueue)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]queued{
-		"7":  {"slurm/1000/kestrel/7", 1000, 7, "7", 0, "RUNNING", false, false},
-		"9":  {"slurm/1000/kestrel/8", 1000, 8, "8_1", 1, "COMPLETING", true, false},
-		"8":  {"slurm/1000/kestrel/8", 1000, 8, "8_2-4%1", 0, "PENDING", true, false},
-		"10": {"slurm/5/kestrel/10", 5, 10, "10", 2, "RUNNING", false, true},
-		"11": {"slurm/5/kestrel/10", 5, 10, "11", 2, "RUNNING", false, false},
+		"7":  {"slurm/1000/kestrel/7", 1000, 7, "7", 0, "RUNNING", false, false, standing{}},
+		"9":  {"slurm/1000/kestrel/8", 1000, 8, "8_1", 1, "COMPLETING", true, false, standing{}},
+		"8":  {"slurm/1000/kestrel/8", 1000, 8, "8_2-4%1", 0, "PENDING", true, false, standing{4294901759, -5, "JobHeldUser"}},
+		"10": {"slurm/5/kestrel/10", 5, 10, "10", 2, "RUNNING", false, true, standing{}},
+		"11": {"slurm/5/kestrel/10", 5, 10, "11", 2, "RUNNING", false, false, standing{}},
 	}, queue)
 
 	_, err = parseQueue(sampleQueue + "12 1000 kes")

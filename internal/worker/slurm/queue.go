@@ -23,7 +23,7 @@ import (
 )
 
 // queueFormat has squeue print its fields whole, each followed by a space.
-const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: ,RestartCnt: ,State: "
+const queueFormat = "--Format=JobID: ,UserID: ,Cluster: ,ArrayJobID: ,ArrayTaskID: ,HetJobID: ,RestartCnt: ,State: ,PriorityLong: ,Nice: ,Reason: "
 
 var (
 	clusterSetting = regexp.MustCompile(`(?m)^ClusterName\s*= (\S+)$`)
@@ -64,6 +64,13 @@ type queued struct {
 	isTask   bool // of an array
 	// leadsOthers says that it is a heterogeneous job's first component, whose handle stands for all.
 	leadsOthers bool
+	standing
+}
+
+// standing is a waiting job's place. A held job's priority is 0, so its nice value orders it among its user's.
+type standing struct {
+	priority, nice int64
+	reason         string // its first word
 }
 
 // readQueue lists the jobs that haven't finished, by id.
@@ -96,6 +103,9 @@ func parseQueue(output string) (map[string]queued, error) {
 			return nil, fmt.Errorf("squeue printed %.100q, which this release of farsnap can't read (%w); check that it supports your Slurm", line, err)
 		}
 		job := queued{handle: id, restarts: restarts, state: state, isTask: task != "N/A"}
+		if fields := strings.Fields(line); len(fields) > 8 { // No pin depends on these.
+			_, _ = fmt.Sscan(strings.Join(fields[8:], " "), &job.priority, &job.nice, &job.reason)
+		}
 		if job.isTask {
 			job.handle = fmt.Sprintf("%d_%s", leader, task)
 		}

@@ -101,7 +101,8 @@ type rig struct {
 	at, scratch  string // scratch shows at project/out in every view
 	snapshots    int
 	stopSweep    func()
-	takes        bool // see takesSnapshots
+	takes        bool        // see takesSnapshots
+	capacity     config.Size // see smallStore
 }
 
 // ownPIDNamespace, as a setting, puts each node's slurmd and steps in a PID namespace
@@ -114,6 +115,9 @@ const ownDisks = "#ownDisks\n"
 // takesSnapshots, as a setting, gives the lab a synthetic source, which takes its own.
 const takesSnapshots = "#takesSnapshots\n"
 
+// smallStore, as a setting, leaves a user room to keep about 19 MB.
+const smallStore = "#smallStore\n"
+
 // newRig adds settings to slurm.conf.
 func newRig(t *testing.T, settings string) *rig { return newRigWithLifetime(t, settings, pinLifetime) }
 
@@ -121,8 +125,11 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	if !strings.Contains(settings, "PrologFlags=") {
 		settings += "PrologFlags=Alloc\n"
 	}
-	r := &rig{sources: labtest.Dir(t), at: labtest.Dir(t), scratch: labtest.Dir(t), dir: labtest.Dir(t), takes: strings.Contains(settings, takesSnapshots)}
+	r := &rig{sources: labtest.Dir(t), at: labtest.Dir(t), scratch: labtest.Dir(t), dir: shortDir(t), takes: strings.Contains(settings, takesSnapshots)}
 	require.NoError(t, os.Chmod(r.scratch, 0o777))
+	if strings.Contains(settings, smallStore) {
+		r.capacity = 64_000_000
+	}
 	r.up(t, lifetime)
 	plugin := r.dir + "/farsnap.so"
 	ok(t, exec.Command("make", "-C", "../../../deploy/slurm", "OUT="+plugin))
@@ -167,6 +174,15 @@ func newRigWithLifetime(t *testing.T, settings string, lifetime time.Duration) *
 	return r
 }
 
+// shortDir leaves room for Slurm's sockets, whose paths have 107 bytes at most, whatever the test's name.
+func shortDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "slurm")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	require.NoError(t, os.Chmod(dir, 0o755))
+	return dir
+}
+
 // up starts the lab, on its first snapshot.
 func (r *rig) up(t *testing.T, lifetime time.Duration) {
 	r.writeSnapshot(t)
@@ -174,7 +190,7 @@ func (r *rig) up(t *testing.T, lifetime time.Duration) {
 		Directory: &config.Directory{Follow: filepath.Join(r.sources, "snapshot-*")}, PinLifetime: config.Duration(lifetime),
 		RTT: config.Duration(2 * time.Millisecond), Rate: 1 << 30, Catalogs: 1, Stores: 1, Workers: 2, FreshInterval: config.Duration(tick),
 	}
-	if r.takes {
+	if options.StoreCapacity = r.capacity; r.takes {
 		options.Directory, options.Synthetic = nil, &config.Synthetic{Files: 2000, Seed: 7, Changes: []int64{10}}
 	}
 	r.Lab = labtest.Up(t, options)
@@ -186,8 +202,8 @@ func (r *rig) line(node string, start, read time.Duration) string {
 		r.dir, r.Options.Program, r.Config(node), r.at, start, read)
 }
 
-func (r *rig) startSweep(t *testing.T) {
-	r.stopSweep = r.daemon(t, "sweep", r.Options.Program, "slurm", "sweep", "--interval=300ms")
+func (r *rig) startSweep(t *testing.T, flags ...string) {
+	r.stopSweep = r.daemon(t, "sweep", r.Options.Program, append([]string{"slurm", "sweep", "--interval=300ms"}, flags...)...)
 }
 
 // setTimeouts applies to the steps that start from now on, since each reads the file afresh.

@@ -24,14 +24,21 @@ const (
 	maxInterval  = time.Minute
 )
 
+// SweepOptions are the administrator's choices.
+type SweepOptions struct {
+	Interval time.Duration
+	Tend     bool          // get waiting jobs their fresh snapshots and inputs
+	HeldFor  time.Duration // how long a job that stays held keeps its inputs protected
+}
+
 // Sweep renews the pins that jobs in the queue have or ask for, and ends the others
 // of jobs that have left it, at every interval until ctx ends. It keeps no state but a
-// cache, so it catches up after any outage, and several may run at once. With warm, it also gets waiting jobs their fresh snapshots and inputs.
-func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration, warm bool) error {
+// cache, so it catches up after any outage, and several may run at once.
+func Sweep(ctx context.Context, cfg *config.Config, options SweepOptions) error {
 	if os.Geteuid() != 0 {
 		return errors.New("only root is sure to see every job; run this as root")
 	}
-	if interval <= 0 || interval > maxInterval {
+	if options.Interval <= 0 || options.Interval > maxInterval {
 		return fmt.Errorf("--interval must be above 0 and at most %v, or `unpin --unrenewed` could take waiting jobs' pins for unused", maxInterval)
 	}
 	s, err := site.FromConfig(cfg)
@@ -41,14 +48,14 @@ func Sweep(ctx context.Context, cfg *config.Config, interval time.Duration, warm
 	defer s.Close()
 	var tending sync.WaitGroup
 	defer tending.Wait()
-	if warm {
-		tending.Go(func() { tend(ctx, cfg, s, interval) })
+	if options.Tend {
+		tending.Go(func() { tend(ctx, cfg, s, options) })
 	}
 	for known, h := (submissions{}), (&heirs{}); ctx.Err() == nil; {
 		if err := sweep(ctx, s, known, h); err != nil && ctx.Err() == nil {
 			slog.Warn("can't sweep the pins of Slurm jobs; trying again", "error", err)
 		}
-		monitor.Sleep(ctx, interval)
+		monitor.Sleep(ctx, options.Interval)
 	}
 	return nil
 }

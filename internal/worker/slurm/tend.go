@@ -1,11 +1,10 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +13,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/site"
 )
 
@@ -33,96 +34,164 @@ const (
 type tender struct {
 	cfg      *config.Config
 	site     *site.Site
+	heldFor  time.Duration // see SweepOptions
 	commands *semaphore.Weighted
-	turns    turns
 	running  sync.WaitGroup
+	// A user's rules are made one after another, so that their first job gets room first. So are their warms of older snapshots, to bound the sweep's memory.
+	admissions, warms turns
 
-	mu   sync.Mutex
-	jobs map[uint64]context.CancelFunc // all that have been looked at, and still wait
+	mu      monitor.Monitor
+	cluster string
+	jobs    map[uint64]*tended // all in the queue, by leader
+	line    line
 }
 
 // tended is a job with all its tasks or components.
 type tended struct {
-	queued
+	uid      uint32
+	leader   uint64
 	env      map[string]string
+	input    *pb.Input // nil if it names none
 	commands *semaphore.Weighted
-	waits    bool // its Comment says for what
+	said     string // what its Comment says that it waits for, if anything
+
+	// tender.mu guards the rest.
+	listed    queued             // a record that waits, if it has one
+	stop      context.CancelFunc // nil unless the sweep has taken it up
+	busy      bool               // and isn't done with it
+	heldSince time.Time          // for another reason than that; zero if it isn't
+	lapsed    bool               // for so long that its inputs lose their protection
+	tried     room               // when it last asked for a rule
+	triedAt   time.Time
+	noRoom    bool      // it waits for some
+	turn      chan turn // for its next try
 }
 
 // tend looks at the queue at each interval, and soon after a job is submitted that needs it, until ctx ends.
-func tend(ctx context.Context, cfg *config.Config, s *site.Site, interval time.Duration) {
-	t := &tender{cfg: cfg, site: s, commands: semaphore.NewWeighted(maxCommands), turns: turns{queues: map[uint32][]uint64{}}, jobs: map[uint64]context.CancelFunc{}}
+func tend(ctx context.Context, cfg *config.Config, s *site.Site, options SweepOptions) {
+	t := &tender{cfg: cfg, site: s, heldFor: options.HeldFor, commands: semaphore.NewWeighted(maxCommands), jobs: map[uint64]*tended{}, line: newLine()}
 	defer t.running.Wait()
+	t.running.Go(func() { t.announce(ctx) })
 	for news := (arrivals{}); ctx.Err() == nil; {
-		began := time.Now()
-		if err := t.look(ctx, &news); err != nil && ctx.Err() == nil {
-			slog.Warn("can't list the waiting jobs; trying again", "error", err)
+		took, err := t.look(ctx, &news)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("can't look after the waiting jobs; trying again", "error", err)
 		}
-		news.await(ctx, interval, time.Since(began))
+		news.await(ctx, options.Interval, took)
 	}
 }
 
-func (t *tender) look(life context.Context, news *arrivals) (err error) {
+// look returns how long the controller took to list its queue.
+func (t *tender) look(life context.Context, news *arrivals) (took time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(life, sweepTimeout)
 	defer cancel()
-	if _, news.stateDir, err = readConfig(ctx); err != nil {
-		return err
-	}
-	news.any() // Those that come later are news, whether or not squeue lists them.
-	queue, err := readQueue(ctx, "--states=PENDING")
+	cluster, stateDir, err := readConfig(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	waiting := map[uint64]queued{}
-	for _, job := range queue {
-		if job.restarts == 0 {
-			waiting[job.leader] = job
-		}
+	rules := t.listRules(ctx) // A job is in the queue before it gets a rule, so one that is missing from it has finished.
+	news.stateDir = stateDir
+	news.any() // Those that come later are news, whether or not squeue lists them.
+	began := time.Now()
+	queue, err := readQueue(ctx)
+	if took = time.Since(began); err != nil {
+		return took, err
 	}
-	t.follow(life, news.stateDir, waiting)
-	return nil
+	t.note(cluster, stateDir, queue)
+	err = t.dropRules(ctx, rules)
+	t.follow(life)
+	return took, err
 }
 
 func needsTending(env map[string]string) bool {
 	return env[seenVariable] != "" && (env[warmVariable] != "" || env[freshVariable] != "")
 }
 
-// follow takes the jobs that have yet to start, and gives up all others.
-func (t *tender) follow(ctx context.Context, stateDir string, waiting map[uint64]queued) {
+// isUnstarted is true of an array while any of its tasks is.
+func (job queued) isUnstarted() bool { return job.state == "PENDING" && job.restarts == 0 }
+
+func (job queued) isHeld() bool {
+	return job.state == "PENDING" && (strings.HasPrefix(job.reason, "JobHeld") || job.reason == "DependencyNeverSatisfied")
+}
+
+// inSlurmsOrder compares two jobs of one user.
+func inSlurmsOrder(a, b *tended) int {
+	return cmp.Or(cmp.Compare(b.listed.priority, a.listed.priority), cmp.Compare(a.listed.nice, b.listed.nice), cmp.Compare(a.leader, b.leader))
+}
+
+// note takes in the queue, and gives up the jobs that no longer wait.
+func (t *tender) note(cluster, stateDir string, queue map[string]queued) {
+	listed, free := map[uint64]queued{}, map[uint64]bool{}
+	for _, job := range queue {
+		if !listed[job.leader].isUnstarted() {
+			listed[job.leader] = job
+		}
+		free[job.leader] = free[job.leader] || !job.isHeld()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for id, cancel := range t.jobs {
-		if _, waits := waiting[id]; !waits {
-			cancel()
+	t.cluster = cluster
+	for id, job := range t.jobs {
+		if job.stop != nil && !listed[id].isUnstarted() {
+			job.stop()
+		}
+		if _, stays := listed[id]; !stays {
 			delete(t.jobs, id)
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(waiting)) {
-		if t.jobs[id] != nil {
-			continue
+	for id, record := range listed {
+		job := t.jobs[id]
+		if job == nil {
+			job = &tended{uid: record.uid, leader: id, env: readEnvironment(stateDir, id), commands: t.commands, turn: make(chan turn, 1)}
+			job.input, t.jobs[id] = inputOf(cluster, job), job
 		}
-		job := &tended{queued: waiting[id], env: readEnvironment(stateDir, id), commands: t.commands}
-		ctx, cancel := context.WithCancel(ctx)
-		if t.jobs[id] = cancel; !needsTending(job.env) {
-			continue
+		switch job.listed = record; {
+		case free[id] || job.busy:
+			job.heldSince, job.lapsed = time.Time{}, false
+		case job.heldSince.IsZero(): // The sweep may have released it just now.
+			job.heldSince = time.Now()
+		default:
+			job.lapsed = time.Since(job.heldSince) >= t.heldFor
 		}
-		leave := func() {}
-		if job.env[warmVariable] != "" {
-			leave = t.turns.join(job.queued)
-		}
-		t.running.Go(func() {
-			err := t.serve(ctx, job)
-			leave()
-			job.withdraw(ctx)
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			if err != nil && ctx.Err() == nil {
-				slog.Warn("can't tend a waiting job; trying again", "job", id, "error", err)
-				cancel()
-				delete(t.jobs, id)
-			}
-		})
 	}
+}
+
+// follow takes up the new jobs, and has those that wait for room try again if their user's rules have freed some.
+func (t *tender) follow(ctx context.Context) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, job := range slices.SortedFunc(maps.Values(t.jobs), inSlurmsOrder) {
+		switch {
+		case !job.listed.isUnstarted() || !needsTending(job.env):
+		case job.stop == nil:
+			if job.input != nil && job.env[freshVariable] == "" {
+				job.turn <- t.admissions.join(job)
+			}
+			t.takeUpLocked(ctx, job)
+		case job.noRoom && (job.tried != t.line.roomOf(job.uid) || time.Since(job.triedAt) > roomInterval):
+			job.noRoom = false
+			job.turn <- t.admissions.join(job)
+		}
+	}
+}
+
+func (t *tender) takeUpLocked(ctx context.Context, job *tended) {
+	ctx, stop := context.WithCancel(ctx)
+	job.stop, job.busy, job.heldSince = stop, true, time.Time{}
+	t.running.Go(func() {
+		defer stop()
+		err := t.serve(ctx, job)
+		job.withdraw(ctx)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if job.busy, job.noRoom = false, false; len(job.turn) > 0 {
+			(<-job.turn).leave()
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("can't tend a waiting job; trying again", "job", job.leader, "error", err)
+			job.stop = nil
+		}
+	})
 }
 
 // serve fails only if Slurm's commands do. It marks the job last, so that a sweep which dies leaves none held.
@@ -137,7 +206,7 @@ func (t *tender) serve(ctx context.Context, job *tended) error {
 	}
 	done := tendedMark
 	mayRun, err := t.freshen(ctx, job, marks)
-	if err == nil && mayRun && job.env[warmVariable] != "" {
+	if err == nil && mayRun && job.input != nil {
 		done, err = warmedMark, t.warm(ctx, job)
 	}
 	if err == nil && job.env[unheldVariable] == "" {
@@ -146,90 +215,7 @@ func (t *tender) serve(ctx context.Context, job *tended) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sweepTimeout) // The job may have started by now.
+	defer cancel()
 	return job.mark(ctx, done)
-}
-
-// do runs Slurm's commands for the job.
-func (j *tended) do(ctx context.Context, commands func(id string) error) error {
-	if err := j.commands.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer j.commands.Release(1)
-	return commands(fmt.Sprint(j.leader))
-}
-
-func (j *tended) mark(ctx context.Context, mark string) error {
-	return j.do(ctx, func(id string) error { return addComment(ctx, id, queued{handle: id}, mark) })
-}
-
-func (j *tended) release(ctx context.Context) error {
-	return j.do(ctx, func(id string) error {
-		records, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=SubmitTime: ,LastSchedEval: ,RestartCnt: ,Reason: ")
-		if err == nil && hasOnlyItsFirstHold(records) {
-			_, err = command(ctx, "scontrol", "release", id)
-		}
-		return err
-	})
-}
-
-// toldText is farsnap's part of a job's Comment. It follows the user's own.
-var toldText = regexp.MustCompile(`(?s) ?\[farsnap: (.*)\]$`)
-
-// tell puts a text in the job's Comment, in place of the last. An empty one leaves the Comment as the user wrote it.
-func (j *tended) tell(ctx context.Context, text string) error {
-	return j.do(ctx, func(id string) error {
-		old, err := readComment(ctx, id)
-		comment := toldText.ReplaceAllString(old, "")
-		if text != "" {
-			comment = strings.TrimPrefix(comment+" [farsnap: "+text+"]", " ")
-		}
-		if err == nil && comment != old {
-			_, err = command(ctx, "scontrol", "update", "JobId="+id, "Comment="+comment)
-		}
-		return err
-	})
-}
-
-// sayWhy is tell for a wait, which goes on if that fails.
-func (j *tended) sayWhy(ctx context.Context, text string) {
-	j.waits = true
-	if err := j.tell(ctx, text); err != nil && ctx.Err() == nil {
-		slog.Warn("can't tell a job why it waits", "job", j.leader, "error", err)
-	}
-}
-
-// withdraw takes back what sayWhy has said to a job that has started or ended without waiting.
-func (j *tended) withdraw(ctx context.Context) {
-	if j.waits {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkTimeout)
-		defer cancel()
-		_ = j.tell(ctx, "") // Slurm refuses for one that has ended.
-	}
-}
-
-// readComment returns that of the job's first task or component.
-func readComment(ctx context.Context, id string) (string, error) {
-	output, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=comment:"+endOfComment)
-	if comment, _, _ := strings.Cut(output, endOfComment); comment != "(null)" {
-		return comment, err
-	}
-	return "", err
-}
-
-// readMarks returns the AdminComments of all the job's tasks or components.
-func readMarks(ctx context.Context, id string) (string, error) {
-	return command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=admin_comment: ")
-}
-
-// hasOnlyItsFirstHold reads the records of a job's tasks or components. Root could lift an administrator's hold too, or a later
-// one of the user's. Slurm's schedulers pass over a held job, so one that they have looked at since its submission was released.
-func hasOnlyItsFirstHold(records string) bool {
-	for line := range strings.Lines(records) {
-		var submitted, considered, restarts int64
-		_, _ = fmt.Sscan(line, &submitted, &considered, &restarts)                               // Without that proof, no job is left held.
-		if strings.Contains(line, "JobHeldUser") && (considered > submitted+1 || restarts > 0) { // A submission reads the clock for each.
-			return false
-		}
-	}
-	return strings.Contains(records, "JobHeldUser") && !strings.Contains(records, "JobHeldAdmin")
 }
