@@ -16,6 +16,7 @@ const lookAheadCosts = `Look-ahead fetches small files near those that a job ope
   look_ahead = true   Recommended. Jobs that open many files in turn start much
                       sooner. Some fetched files go unread: they use the link and the
                       stores for twice what each view reads, plus up to 2 GiB.
+                      A job that keeps reading all over a data set gets all of it.
   look_ahead = false  No file crosses the link unless a job opens it. Each first
                       open waits a round trip: at 60 ms, 20,000 files opened in turn
                       take 20 minutes. A job can still ask, with --look-ahead, and
