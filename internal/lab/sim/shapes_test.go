@@ -174,3 +174,19 @@ func TestLookAheadTakesALargeLibraryWholeButNotATable(t *testing.T) {
 		assert.Less(t, r.crossed([]*tree.Entry{table}), int64(size/20))
 	})
 }
+
+func TestReadAheadLearnsWhereAJobLeavesItsFiles(t *testing.T) {
+	const files, part, size = 24, 5 << 20, 40 << 20
+	withRig(t, Scenario{Workers: 1, Files: 1e5, NoLookAhead: true}, func(r rig) {
+		for i := range files {
+			r.read(0, ownFile(0, i, size), 0, part)
+		}
+		sampled, link := r.settled(0)
+		assert.Less(t, link, int64(files*(part+1<<20)+40<<20))
+		for i := range files {
+			r.read(0, ownFile(0, files+i, size), 0, size)
+		}
+		whole, _ := r.settled(0)
+		assert.Less(t, whole.StoreWaits-sampled.StoreWaits, int64(2*files), "and forgets that at the first that is read on")
+	})
+}

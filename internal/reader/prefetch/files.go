@@ -70,6 +70,7 @@ type Files struct {
 	reads        int64
 	fresh        int64 // the length of the blocks that the latest was the first to touch
 	parts        parts
+	heads        heads
 	ledger       ledger
 	leftOpenings int
 	lastWhole    *fileState // the latest that look-ahead has taken whole
@@ -138,6 +139,8 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 		if to.far == likely {
 			farStep = 1
 		}
+	} else if last, samples := f.heads.likelyEnd(r); r.head && samples && !file.eager() {
+		to.near, to.far, step, farStep = min(to.near, last), min(to.far, last), min(step, last-r.near), min(farStep, last-r.far)
 	} else if to.near-r.end == maxNear {
 		step, to.near = longStep, to.near&^(nearStep-1)
 	}
@@ -193,6 +196,8 @@ func (f *Files) note(file File, state *fileState, start, end int64) *run {
 	}
 	if !r.head && r.reads == 1 {
 		f.parts.add(r)
+	} else if r.reads == 1 {
+		f.heads.add(r, file.Size)
 	}
 	state.indexed = state.indexed || !r.head && end == file.Size && r.length() < opening
 	return r
