@@ -59,7 +59,9 @@ func (s *Store) copyOriginals(copies []referred, awaited bool) {
 		for _, c := range byOriginal[original.ID()] {
 			if bytes.Equal(digest, c.Digest[:]) && c.id.Len() == c.First.Len() {
 				s.counts.add(matchedBytes, c.id.Len())
-				s.land(c.flight, original.CopyAs(c.id), true)
+				frame := original.CopyAs(c.id)
+				s.digested.add(frame, c.Digest) // The source may soon refer to this one.
+				s.land(c.flight, frame, true)
 			}
 		}
 	}
@@ -105,12 +107,16 @@ func (c *digestCache) of(frame []byte) ([]byte, error) {
 	defer wire.Buffers().Put(scratch)
 	if data, err := block.Frame(frame).Contents(*scratch); err == nil {
 		digest = block.DigestOf(data)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.byHeader.Add(header, digest)
+		c.add(frame, digest)
 		return digest[:], nil
 	}
 	return nil, nil
+}
+
+func (c *digestCache) add(frame []byte, digest block.Digest) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byHeader.Add([block.HeaderSize]byte(frame), digest)
 }
 
 // readAtSite lends deliver the blocks that the site has. It gives up on stores that
