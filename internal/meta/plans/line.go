@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/fair"
@@ -21,8 +23,9 @@ const (
 	lineWork = batchesOut * (pb.PlanBatchBytes + pb.PlanBatchBytes/block.Size*blockWork)
 	// An environment of 1.4 GB in 42,000 blocks fits in one turn.
 	turnWork = 3 << 30
-	// An order within smallWork, such as one package's, costs the others little, and passes them.
-	smallWork = 192 << 20
+	// An order within smallWork, such as one package's, costs the others little, and passes them. Hundreds
+	// would take the link, so beyond the first two they pass only at smallRate a second.
+	smallWork, smallRate = 192 << 20, 2 << 20
 	// longestStay is how long a batch counts against lineWork. One that is stuck or slow then holds up nobody.
 	longestStay = 10 * time.Second
 	// blockGap, for each of its blocks, follows a batch. Otherwise they would reach the source in any order.
@@ -39,6 +42,7 @@ type line struct {
 	out    int64     // work
 	next   time.Time // the earliest for another call
 	pruned time.Time
+	passes *rate.Limiter
 }
 
 // stay is a batch's time in the line, and then at the stores.
@@ -53,7 +57,7 @@ type stay struct {
 }
 
 func newLine() *line {
-	l := &line{queue: fair.New[*stay](0, 0)}
+	l := &line{queue: fair.New[*stay](0, 0), passes: rate.NewLimiter(smallRate, 2*smallWork)}
 	l.queue.SetTurn(turnWork)
 	return l
 }
@@ -69,12 +73,12 @@ func isSmall(order []block.ID) bool {
 	return len(order) <= smallWork/blockWork && workOf(order) <= smallWork
 }
 
-// enter never waits. A batch of a small order takes no room. The stay must be ended.
+// enter never waits. A batch of a small order may pass, and then takes no room. The stay must be ended.
 func (l *line) enter(user uint32, plan subtree, ids []block.ID, small bool) *stay {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := &stay{line: l, begun: make(chan struct{})}
-	if small {
+	if small && l.out >= lineWork && l.passes.AllowN(time.Now(), int(workOf(ids))) {
 		s.beginLocked(time.Time{})
 		return s
 	}

@@ -105,3 +105,22 @@ func TestOneUsersManyPlansTakeOneTurn(t *testing.T) {
 		assert.Zero(t, l.out)
 	})
 }
+
+func TestOnlySoManySmallPlansPass(t *testing.T) {
+	testenv.Synctest(t, func(t *testing.T) {
+		l := newLine()
+		batch := slices.Repeat([]block.ID{{Stub: tree.Stub{Size: block.Size}}}, pb.PlanBatchBytes/block.Size)
+		for range batchesOut {
+			defer l.enter(alice, subtree{}, batch, false).end()
+		}
+		var passed int64
+		for dir := range tree.Ino(100) {
+			s := l.enter(bob, subtree{dir: dir}, batch, true)
+			defer s.end()
+			if s.lapse != nil {
+				passed += workOf(batch)
+			}
+		}
+		assert.InDelta(t, 2*smallWork, passed, float64(workOf(batch)))
+	})
+}

@@ -11,7 +11,7 @@ import (
 // at random for hours, or a user who keeps making pins, would take the link in the
 // same way. So each job and user has an allowance, and beyond it ranks as a stream.
 const (
-	// A job's covers a large software environment, and a user's that and 3,000 first reads.
+	// A job's covers a large software environment, and a user's 4,000 first reads.
 	jobAllowance, userAllowance = 4 << 30, 16 << 30
 	// They come back at these bytes a second, so occasional cold reads are always urgent.
 	jobRefill, userRefill = 4 << 20, 32 << 20
@@ -24,21 +24,25 @@ type owner struct{ user, job string }
 type allowances struct {
 	jobs  map[owner]int64
 	users map[string]int64
+	// ahead has the users' look-ahead, apart. The reads of their jobs that have started would otherwise end it for those that wait.
+	ahead map[string]int64
 	// machines is how many the source has. Each gets about the same part of a job's requests, and charges for all.
 	machines int64
 }
 
-func newAllowances() allowances { return allowances{map[owner]int64{}, map[string]int64{}, 1} }
+func newAllowances() allowances {
+	return allowances{map[owner]int64{}, map[string]int64{}, map[string]int64{}, 1}
+}
 
-// take charges for an urgent block, if the owner can afford it. Look-ahead leaves
-// the last quarter for what readers wait for.
+// take charges for an urgent block, if the owner can afford it. Look-ahead has three quarters
+// as much, and so leaves the last of a job's for what readers wait for.
 func (a allowances) take(o owner, class pb.Class, bytes int64) bool {
-	quarters := int64(4)
+	quarters, users := int64(4), a.users
 	if class == pb.Class_CLASS_LOOK_AHEAD {
-		quarters = 3
+		quarters, users = 3, a.ahead
 	}
 	bytes *= a.machines
-	job, user := a.jobs[o]+bytes, a.users[o.user]+bytes
+	job, user := a.jobs[o]+bytes, users[o.user]+bytes
 	if job > jobAllowance/4*quarters || user > userAllowance/4*quarters {
 		return false
 	}
@@ -64,7 +68,7 @@ func (a allowances) refund(o owner, class pb.Class, bytes int64) {
 // settle is for such a block that has been read.
 func (a allowances) settle(r *request, answer reply) {
 	if answer.err == nil && paysLater(r.class) {
-		a.users[r.owner.user] += r.cost * a.machines
+		a.ahead[r.owner.user] += r.cost * a.machines
 	} else if errors.Is(answer.err, errReferred) {
 		a.refund(r.owner, r.class, r.cost-answer.size())
 	}
@@ -74,8 +78,10 @@ func (a allowances) refill(elapsed time.Duration) {
 	for o := range a.jobs {
 		repay(a.jobs, o, int64(jobRefill*elapsed.Seconds()))
 	}
-	for user := range a.users {
-		repay(a.users, user, int64(userRefill*elapsed.Seconds()))
+	for _, users := range []map[string]int64{a.users, a.ahead} {
+		for user := range users {
+			repay(users, user, int64(userRefill*elapsed.Seconds()))
+		}
 	}
 }
 

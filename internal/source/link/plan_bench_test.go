@@ -17,10 +17,11 @@ import (
 	"farsnap/internal/rpc/site"
 )
 
-// BenchmarkPlans has as many users ask for the plans of ENVS similar environments at once, while a job reads cold files
+// BenchmarkPlans has USERS users ask for the plans of ENVS similar environments at once, while a job reads cold files
 // of another, one by one. It reports when the plans ended, how long those reads took, and the CPU of the source and of the stores.
 func BenchmarkPlans(b *testing.B) {
 	files, envs := int64(setting(b, "FILES", 5_000_000)), setting(b, "ENVS", 6)
+	users := setting(b, "USERS", 1)
 	f := newFillLab(b, files)
 	stores := f.stores()
 	cold := slices.DeleteFunc(blocksOf(f.files(fmt.Sprint(synthetic.SharedSet, "-", synthetic.Programs)), block.SharedFile), func(id block.ID) bool {
@@ -33,7 +34,7 @@ func BenchmarkPlans(b *testing.B) {
 	for i := range envs {
 		plans.Go(func() error {
 			defer func() { ended[i] = time.Since(start).Seconds() }()
-			return f.followPlan(running, uint32(i+1), fmt.Sprint(synthetic.SharedSet, "-", i+2))
+			return f.followPlan(running, uint32(1+i%users), fmt.Sprint(synthetic.SharedSet, "-", i+2))
 		})
 	}
 	waits := make(chan []float64)
@@ -57,7 +58,7 @@ func (f *firstSeconds) followPlan(ctx context.Context, user uint32, dir string) 
 	if err != nil {
 		return err
 	}
-	asker := &pb.PlanAsker{Snapshot: pb.FromVersion(f.first), Dir: uint64(top.Ino), Id: uint64(user), User: user, Job: fmt.Sprint(user, ":job")}
+	asker := &pb.PlanAsker{Snapshot: pb.FromVersion(f.first), Dir: uint64(top.Ino), Id: 1, User: user, Job: fmt.Sprint(user, ":", dir)}
 	request := &pb.PlanRequest{Asker: asker, Wish: &pb.PlanWish{Uid: user, Followers: 4}, Known: &pb.PlanState{Wanted: pb.MaxPlanGrant}}
 	for !request.Known.Settled || request.Known.Wanted > 0 {
 		request.Grant = request.Known.Wanted
