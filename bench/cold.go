@@ -17,7 +17,7 @@ import (
 // settling is how long a view stays after its job's last read, to show what goes on crossing.
 const settling = 3 * time.Second
 
-// coldEpochs has eight readers with look-ahead read cold files of one directory, on a new site each time: all of them, or so
+// coldEpochs has jobs with look-ahead read cold files of one directory, on a new site each time: all of them, the first by name, or so
 // few that they shouldn't be fetched. The argument is FILES,RATE[,BYTES OF EACH].
 func coldEpochs(r *run, argument string) {
 	fields := append(strings.Split(argument, ","), strconv.Itoa(sampleBytes))
@@ -37,7 +37,7 @@ func coldEpochs(r *run, argument string) {
 		files   []dataFile
 		readers int
 	}{
-		{"epoch", shuffled, loaders}, {"by_name", sorted, 1},
+		{"epoch", shuffled, loaders}, {"by_name", sorted[:min(10_000, count)], 1},
 		{"short", shuffled[:min(320, count)], loaders}, {"sample", shuffled[:min(100, count)], 1}, {"thousand", shuffled[:min(1000, count)], loaders},
 	} {
 		own := &run{ctx: r.ctx, name: r.name, dir: r.newDir()}

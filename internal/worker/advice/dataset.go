@@ -1,7 +1,6 @@
 package advice
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -29,7 +28,7 @@ func (w *Watcher) noteDataSet(elapsed time.Duration) {
 		return
 	}
 	w.named[key], w.hinted = true, true
-	dir := shellWord(cmp.Or(set.Path, "/"))
+	dir := shellWord("/" + set.Path) // So it means the same in any working directory.
 	where := dir
 	if w.pin != "" {
 		where = "--pin " + shellWord(w.pin) + " " + dir
