@@ -100,12 +100,13 @@ func (fs *flights) undenied(ids []block.ID) (some []block.ID) {
 // join moves the call's cold blocks into flights, as far as the windows allow.
 func (s *Store) join(c *call) {
 	var started, promoted []*flight
-	now, merges := time.Now(), 0
+	now, merges, carried := time.Now(), 0, s.link.Carried()
 	fs := &s.flights
 	fs.mu.Lock()
 	c.sortFoundLocked()
 	for kind, cold := range c.cold {
 		w := &fs.windows[c.class][kind]
+		w.fit(carried)
 		for ; len(cold) > 0; cold = cold[1:] {
 			f := fs.byID[cold[0]]
 			if f != nil {

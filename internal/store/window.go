@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// windowBytes bounds one window. A lone job gets 160 MiB of it, which is
+	// windowBytes is a window's usual size. A lone job gets 160 MiB of it, which is
 	// twice what 10 Gb/s carries in 60 ms, or 40,000 small files.
 	windowBytes = 260 << 20
+	// It is windowFactor times what the link brings this store in a round trip, if that is more, up to maxWindowBytes.
+	windowFactor, maxWindowBytes = 3, 4 * windowBytes
 	// smallBlock is the most that counts as a small read.
 	smallBlock = 64 << 10
 	leastCost  = 4 << 10
@@ -29,6 +31,7 @@ const (
 // it wakes, so no call sleeps while its job has room.
 type window struct {
 	bytes   int64
+	carried int64 // see link.Client.Carried
 	shares  map[holder]*share
 	users   map[holder]int64 // by holder.user
 	waiting int              // calls
@@ -93,9 +96,19 @@ func (ws *windows) waiting() iter.Seq[*call] {
 
 func cost(id block.ID) int64 { return max(int64(id.Len()), leastCost) }
 
+func (w *window) size() int64 { return min(max(windowFactor*w.carried, windowBytes), maxWindowBytes) }
+
+// fit takes what the link carries. The size doesn't fall while much is in flight,
+// which would leave no room for a new job.
+func (w *window) fit(carried int64) {
+	if w.bytes < windowBytes/2 || carried > w.carried {
+		w.carried = carried
+	}
+}
+
 // room is positive while the job may take more.
 func (w *window) room(sh *share) int64 {
-	return 4*(2*(windowBytes-w.bytes)-w.users[sh.user]) - sh.bytes
+	return 4*(2*(w.size()-w.bytes)-w.users[sh.user]) - sh.bytes
 }
 
 func (w *window) charge(sh *share, bytes int64) {
@@ -138,7 +151,7 @@ func (w *window) take(c *call, id block.ID) bool {
 // as long as that leaves an eighth of the window for others.
 func (w *window) squeeze(c *call, id block.ID) bool {
 	sh := w.shares[c.holder()]
-	fits := sh.waiting[0] == c && w.bytes < windowBytes/8*7
+	fits := sh.waiting[0] == c && w.bytes < w.size()/8*7
 	if fits {
 		w.charge(sh, cost(id))
 	}

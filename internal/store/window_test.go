@@ -166,3 +166,19 @@ func TestAFullWindowTakesABlockThatItsStreamsLaterOnesHavePassed(t *testing.T) {
 	r.eventually("the earlier block's flight", func() bool { return fetches(blocks[20]) })
 	assert.Less(t, n.Report().Fetches*block.Size, int64(windowBytes/3*2), "later blocks still wait")
 }
+
+func TestAWindowGrowsWithWhatTheLinkCarries(t *testing.T) {
+	t.Parallel()
+	var w window
+	id := files(1, block.Size)[0]
+	c := &call{job: "1:job"}
+	for _, step := range [][2]int64{{75 << 20, 160 << 20}, {160 << 20, 295 << 20}, {10 << 30, 640 << 20}} {
+		w.fit(step[0])
+		for room := true; room; {
+			room = w.take(c, id)
+		}
+		assert.InDelta(t, step[1], w.bytes, 1<<20)
+	}
+	w.fit(0)
+	assert.True(t, w.take(&call{job: "2:job"}, id), "a full window that shrank would shut others out")
+}

@@ -10,6 +10,10 @@ const (
 	MaxAsked = 1 << 16
 	// MaxAlso is in how many more users' queues one block may wait.
 	MaxAlso = 1023
+	// MaxLanes bounds the connections of one session.
+	MaxLanes = 160
+	// LaneWindow is what one TCP connection has in flight with Linux's defaults.
+	LaneWindow = 4 << 20
 
 	maxLinkName = 512
 )

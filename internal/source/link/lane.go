@@ -70,8 +70,8 @@ func (s service) Carry(stream pb.Link_CarryServer) error {
 func (s *Server) addLane(se *session, l *lane) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(se.lanes) == maxLanes {
-		return status.Errorf(codes.ResourceExhausted, "a store may have at most %d connections; run the same release at both sites", maxLanes)
+	if len(se.lanes) == pb.MaxLanes {
+		return status.Errorf(codes.ResourceExhausted, "a store may have at most %d connections; run the same release at both sites", pb.MaxLanes)
 	}
 	se.lanes = append(se.lanes, l)
 	se.unpark()

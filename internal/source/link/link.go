@@ -6,6 +6,3 @@
 // in S2, which is faster but larger. If the link still has room, large files go uncompressed.
 // Stores keep each as it came. A copy of what has been sent before doesn't cross: see package sent.
 package link
-
-// maxLanes bounds the connections of one session.
-const maxLanes = 64

@@ -16,8 +16,6 @@ const (
 	maxSessions = wire.MaxStores
 	// maxQueued bounds the requests of all stores, at about 300 bytes each.
 	maxQueued = 2 << 20
-	// laneWindow is what one TCP connection has in flight with Linux's defaults.
-	laneWindow = 4 << 20
 	// maxBacklog is how much may wait for a store's disk before only waited blocks are sent.
 	maxBacklog = 48 << 20
 	// stallMargin is how long past two round trips a store may be silent.
@@ -123,7 +121,7 @@ func (se *session) limit() int64 {
 	if se.stalled {
 		return 0
 	}
-	return min(se.window.limit(), int64(len(se.lanes))*laneWindow)
+	return min(se.window.limit(), int64(len(se.lanes))*pb.LaneWindow)
 }
 
 func (se *session) room() int64 { return se.limit() - se.inFlight }

@@ -40,6 +40,7 @@ type Client struct {
 	machines []*machine
 
 	backlog int64
+	carried carried
 }
 
 // Fetch is a request for one block.
@@ -47,6 +48,7 @@ type Fetch struct {
 	client *Client
 	id     block.ID
 	ticket uint64
+	began  time.Time
 	done   func(mem.Buffer, error)
 	terms  Terms
 	// These two are set before done is called.
@@ -103,7 +105,7 @@ func (c *Client) SetStores(stores int) {
 	c.quota = min(pb.MaxAsked, max(4*pb.MaxAsked/stores, maxBatch))
 	// At 60 ms, 10 Gb/s takes about 30 connections. Among many stores each gets
 	// several times its even share, since demand is never even. One more is the
-	// express lane.
+	// express lane. A store that fills half of its lanes adds more.
 	c.lanes = 1 + min(40, max(8, 128/stores))
 	for _, m := range c.machines {
 		monitor.Signal(m.wake)
@@ -168,7 +170,7 @@ type Terms struct {
 
 // FetchUnless is Fetch, but sends nothing if the terms can be met without. Done is handed the frame's buffer, to free.
 func (c *Client) FetchUnless(terms Terms, id block.ID, class pb.Class, job string, done func(mem.Buffer, error)) *Fetch {
-	f := &Fetch{client: c, id: id, done: done, terms: terms, class: pb.BlockClass(class), job: pb.LinkName(job)}
+	f := &Fetch{client: c, id: id, began: time.Now(), done: done, terms: terms, class: pb.BlockClass(class), job: pb.LinkName(job)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tickets++

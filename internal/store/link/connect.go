@@ -188,6 +188,7 @@ func (m *machine) deliver(batch *pb.LinkReplies, frames mem.BufferSlice) error {
 		case f == nil:
 		case i < len(frames):
 			f.wireBytes = frames[i].Len()
+			m.noteFrame(f)
 			frames[i].Ref()
 			f.done(frames[i], nil)
 		case i < len(frames)+len(batch.Same):
