@@ -46,6 +46,7 @@ var rows = map[string]struct {
 	"epoch":     {laterEpochs, "farsnap"},
 	"cold":      {coldEpochs, "40000,1Gbit"},
 	"loader":    {dataLoader, "files"},
+	"order":     {orderedEpoch, "10Gbit"},
 	"pool":      {pooledEpochs, "32"},
 	"edits":     {edits, "3m"},
 	"copies":    {copies, "medium"},

@@ -58,6 +58,7 @@ func (f File) eager() bool { return f.LookAhead && f.Size <= selection.WholeBelo
 // Files decides on read-ahead, for the files of several blocks that are being read.
 //
 //	A file's first 4 MiB              when a read starts at 0
+//	The windows of the last stream    when that has just read a long cold file to its end, on credit
 //	A part, to its likely end         when earlier parts came as far, on credit
 //	Windows that widen with the run   otherwise, on credit
 //	The rest of a file                when its readers keep waiting, on credit unless they read at random
@@ -67,6 +68,8 @@ type Files struct {
 	nearLimit, fedLimit int64
 
 	now          time.Time
+	roundTrip    time.Duration
+	relay        relay
 	reads        int64
 	fresh        int64 // the length of the blocks that the latest was the first to touch
 	parts        parts
@@ -115,6 +118,8 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	state := f.state(file.Ino)
 	r := f.note(file, state, start, end)
+	f.relay.pass(file, state, r, end, f.now)
+	cold := state.cold || r.relayed
 	if r.reads == 1 { // This read will probably wait too.
 		f.fetchAround(file, state, start, fetch)
 		f.fetchWhole(file, state, fetch)
@@ -123,11 +128,11 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	if file.Fed {
 		nearLimit = max(nearLimit, f.fedLimit)
 	}
-	to, likely, known := r.widening(nearLimit), int64(0), false
+	to, likely, known := r.widening(nearLimit, max(usualFar, r.pace.flight(f.now, f.roundTrip))), int64(0), false
 	if !r.head {
 		likely, known = f.parts.likelyEnd(r)
 	}
-	if limit := r.end + r.pace.window(); state.cold {
+	if limit := r.end + r.pace.window(); cold {
 		to.near, to.far = min(to.near, limit), min(to.far, limit)
 	}
 	step, farStep := int64(nearStep), (to.far-r.end)/8
@@ -158,7 +163,7 @@ func (f *Files) Read(file File, start, end int64, fetch Fetcher) (stream bool) {
 	}
 	r.near = advance(r.near, to.urgent, 1, Opening)
 	r.near = advance(r.near, to.near, step, Near)
-	if state.cold {
+	if cold {
 		r.far = advance(max(r.far, r.near), to.far, farStep, Far)
 	}
 	if r.backward {

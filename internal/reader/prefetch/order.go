@@ -98,7 +98,7 @@ func (o *Order) Add(file tree.Stub, holes tree.Holes) {
 	o.files = append(o.files, f)
 	if file.Size > 0 && o.pending[file.Ino] == nil && o.opened[file.Ino] == nil {
 		o.pending[file.Ino] = f
-		o.total += f.cost(maxFar)
+		o.total += f.cost(usualFar)
 	}
 }
 
@@ -124,12 +124,12 @@ func (o *Order) Read(file tree.Ino, bytes int64, now time.Time) {
 		return
 	}
 	o.settle(f)
-	o.opened[file], o.front = f, max(o.front, f.before+f.cost(maxFar))
+	o.opened[file], o.front = f, max(o.front, f.before+f.cost(usualFar))
 	r := &o.round
 	if r.files == 0 || f.position < r.lowest {
 		r.lowest = f.position
 	}
-	r.files, r.bytes = r.files+1, r.bytes+f.cost(maxFar)
+	r.files, r.bytes = r.files+1, r.bytes+f.cost(usualFar)
 	if r.files >= roundFiles || r.files >= roundLargeFiles && r.bytes >= roundBytes {
 		o.passTo(r.lowest)
 		*r = round{}
@@ -143,7 +143,7 @@ func (o *Order) settle(f *orderedFile) {
 		o.near.bytes -= f.cost(maxNear)
 	}
 	if f.inFar {
-		o.far.bytes -= f.cost(maxFar)
+		o.far.bytes -= f.cost(usualFar)
 	}
 }
 
@@ -172,6 +172,9 @@ func (o *Order) Restart() {
 // FoundCold notes that a call has had to cross the link.
 func (o *Order) FoundCold(now time.Time) { o.coldAt = now }
 
+// Cold reports whether one has of late.
+func (o *Order) Cold(now time.Time) bool { return now.Sub(o.coldAt) <= coldFor }
+
 // Next returns the blocks of a call that is due, if there are any, and whether they are Near or Far.
 // room is the memory that the order may fill.
 func (o *Order) Next(now time.Time, room int64, roundTrip time.Duration) (Urgency, []block.ID) {
@@ -183,7 +186,7 @@ func (o *Order) Next(now time.Time, room int64, roundTrip time.Duration) (Urgenc
 			return Near, ids
 		}
 	}
-	if now.Sub(o.coldAt) > coldFor {
+	if !o.Cold(now) {
 		return Far, nil
 	}
 	// The readers may be spread over more than the near window, so the far one counts from the first of them.
@@ -206,7 +209,7 @@ func (o *Order) step(s *stage, hasRoom func(*orderedFile) bool, take func([]bloc
 		}
 		had := len(ids)
 		if ids = take(ids, f); len(ids) > had {
-			bytes += f.cost(maxFar)
+			bytes += f.cost(usualFar)
 		}
 	}
 	return ids
@@ -218,9 +221,9 @@ func (o *Order) takeNear(ids []block.ID, f *orderedFile) []block.ID {
 }
 
 func (o *Order) takeFar(ids []block.ID, f *orderedFile) []block.ID {
-	f.inFar, o.far.bytes = true, o.far.bytes+f.cost(maxFar)
+	f.inFar, o.far.bytes = true, o.far.bytes+f.cost(usualFar)
 	if f.inNear {
-		return f.blocks(ids, maxNear, maxFar)
+		return f.blocks(ids, maxNear, usualFar)
 	}
-	return f.blocks(ids, 0, maxFar)
+	return f.blocks(ids, 0, usualFar)
 }

@@ -121,6 +121,6 @@ func TestAnOrderTakesOnlyTheStartOfALongFile(t *testing.T) {
 	_, near := o.Next(now, 1<<30, 0)
 	urgency, far := o.Next(now, 1<<30, 0)
 	_, more := o.Next(now, 1<<30, 0)
-	assert.Equal(t, []int{maxNear / block.Size, (maxFar - maxNear) / block.Size, 0}, []int{len(near), len(far), len(more)})
+	assert.Equal(t, []int{maxNear / block.Size, (usualFar - maxNear) / block.Size, 0}, []int{len(near), len(far), len(more)})
 	assert.Equal(t, Far, urgency)
 }

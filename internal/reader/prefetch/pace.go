@@ -47,3 +47,6 @@ func (p *pace) flight(now time.Time, roundTrip time.Duration) int64 {
 
 // At gives the time of the reads that follow.
 func (f *Files) At(now time.Time) { f.now = now }
+
+// Over gives the link's round trip, which is zero until it is known.
+func (f *Files) Over(roundTrip time.Duration) { f.roundTrip = roundTrip }

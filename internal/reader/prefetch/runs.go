@@ -14,7 +14,7 @@ const (
 	opening    = 4 << 20
 	maxNear    = 16 << 20
 	nearStep   = 1 << 20
-	maxFar     = 256 << 20
+	usualFar   = 256 << 20 // A stream on a long, fast link has more: see pace.flight.
 	runSlack   = 1 << 20   // the kernel's own read-ahead comes out of order
 	faultRead  = 128 << 10 // what a fault in a mapping reads
 	maxRuns    = 16        // of one file
@@ -47,6 +47,7 @@ type run struct {
 	backward bool
 	// A head begins its file, and is taken for a read of all of it. Any other run is a part.
 	head        bool
+	relayed     bool // It has the windows of a stream that has ended.
 	reads       int
 	copyEnd     int64 // where it ends, if noteCopy has taken it for a memcpy
 	firstLength int64 // of its first read
@@ -63,31 +64,33 @@ func (r *run) continuedBy(start int64) bool {
 // reach is how far each kind of prefetch should go.
 type reach struct{ urgent, near, far int64 }
 
-// widening returns windows that grow with the run's length. nearLimit bounds those in memory.
-func (r *run) widening(nearLimit int64) reach {
+// widening returns windows that grow with the run's length. nearLimit bounds those in memory, and farLimit the other.
+func (r *run) widening(nearLimit, farLimit int64) reach {
 	length, opened := r.length(), r.start+min(opening, nearLimit)
 	switch {
+	case r.relayed:
+		return reach{opened, r.end + nearLimit, r.end + farLimit}
 	case r.head:
 		to := reach{opened, r.start, r.start}
 		if length >= opening/2 {
 			to.near = r.end + min(2*length, nearLimit)
 		}
 		if length >= opening {
-			to.far = r.end + min(4*length, maxFar)
+			to.far = r.end + min(4*length, farLimit)
 		}
 		return to
 	case r.reads == 1 || r.backward && r.reads == 2:
 		// One read in the middle of a file is no pattern, and two may only have been swapped.
 		return reach{r.start, r.start, r.start}
 	}
-	window := min(max(min(length, shortWindow), length/2, 4*(length-longPart)), maxFar)
+	window := min(max(min(length, shortWindow), length/2, 4*(length-longPart)), farLimit)
 	return reach{min(opened, r.end+window), r.end + min(window, nearLimit), r.end + window}
 }
 
 // upTo returns windows that get to the run's likely end in one round trip, and no further.
 func (r *run) upTo(likely, nearLimit int64) reach {
 	return reach{
-		min(likely, r.start+min(opening, nearLimit)), min(likely, r.end+nearLimit), min(likely, r.end+min(4*r.length(), maxFar)),
+		min(likely, r.start+min(opening, nearLimit)), min(likely, r.end+nearLimit), min(likely, r.end+min(4*r.length(), usualFar)),
 	}
 }
 

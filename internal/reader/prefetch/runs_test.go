@@ -120,11 +120,11 @@ func TestAStreamWidensAndLosesNoMoreThanItRead(t *testing.T) {
 	j, file := newJob(), fileOf(1, 1<<40)
 	for at := int64(0); at < 1<<30; at += kernelRead {
 		assert.Equal(t, at >= opening, j.readOnce(file, at, at+kernelRead))
-		if !assert.LessOrEqual(t, j.unread(), min(j.bytes+firstCredit, maxFar)) {
+		if !assert.LessOrEqual(t, j.unread(), min(j.bytes+firstCredit, usualFar)) {
 			return
 		}
 	}
-	assert.InDelta(t, maxFar, j.unread(), maxFar/8)
+	assert.InDelta(t, usualFar, j.unread(), usualFar/8)
 	assert.LessOrEqual(t, j.trips, 9)
 }
 
@@ -168,7 +168,7 @@ func TestStreamsSideBySideDoNotHoldEachOtherBack(t *testing.T) {
 			j.readOnce(file, (part+1)<<32+at, (part+1)<<32+at+kernelRead)
 		}
 	}
-	assert.Greater(t, j.unread(), int64(3*maxFar))
+	assert.Greater(t, j.unread(), int64(3*usualFar))
 }
 
 func TestALoneReadBringsNothingMore(t *testing.T) {
@@ -229,8 +229,8 @@ func TestALongerPartIsAStreamAgain(t *testing.T) {
 	assert.Equal(t, map[Urgency][]int{Opening: {opening/block.Size - 1}, Near: {(piece - opening) / block.Size}}, j.calls)
 	assert.Equal(t, before, j.unread())
 	j.read(file, 1<<41, 100<<20)
-	assert.InDelta(t, maxFar, j.unread()-before, maxFar/8)
-	assert.LessOrEqual(t, j.unread()-before, int64(maxFar))
+	assert.InDelta(t, usualFar, j.unread()-before, usualFar/8)
+	assert.LessOrEqual(t, j.unread()-before, int64(usualFar))
 }
 
 func TestPartsOfAnyLengthsLoseLessThanTheyRead(t *testing.T) {
@@ -381,6 +381,6 @@ func TestAColdStreamsWindowsFollowItsRate(t *testing.T) {
 		}
 		return j.unread()
 	}
-	assert.Greater(t, ahead(time.Millisecond), int64(maxFar/4*3), "at 130 MB/s")
+	assert.Greater(t, ahead(time.Millisecond), int64(usualFar/4*3), "at 130 MB/s")
 	assert.LessOrEqual(t, ahead(400*time.Millisecond), int64(4<<20), "at 0.3 MB/s")
 }

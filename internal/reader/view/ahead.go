@@ -49,6 +49,7 @@ func (r *readingAhead) reading(_ context.Context, e readEvent) readEvent {
 	r.Lock()
 	defer r.Unlock()
 	r.At(e.at)
+	r.Over(r.view.roundTrip.get())
 	file.Loading = r.loading.lasts(e.at)
 	file.Fed = file.Ino == r.fedFile
 	r.holes = file.Holes
@@ -117,11 +118,13 @@ func (r *readingAhead) startLocked(urgency prefetch.Urgency, ids []block.ID) int
 	}
 	r.goLocked(file.Ino, func() (cold bool) {
 		var outcome site.Outcome
+		began := time.Now()
 		if urgency <= prefetch.Near {
 			outcome, _ = v.bring(v.ctx, want{Ask: ask, tally: &v.stats.readAhead, claimed: true}, ids)
 		} else {
 			outcome, _ = v.host.site.Hydrate(v.ctx, ask, ids)
 		}
+		v.roundTrip.note(outcome, time.Since(began))
 		v.budget.Refund(account, taken-outcome.PulledWireBytes)
 		v.stats.prefetchedWire.Add(outcome.PulledWireBytes)
 		return outcome.ColdBytes > 0

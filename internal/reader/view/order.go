@@ -153,6 +153,17 @@ func (a *ordering) ownerLocked(file tree.Ino) (owner *Order, opens bool) {
 	return owner, opens
 }
 
+// isCold reports whether a file belongs to an order whose calls are crossing the link.
+func (a *ordering) isCold(file tree.Ino) bool {
+	if !a.any.Load() {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	o, _ := a.ownerLocked(file)
+	return o != nil && o.plan.Cold(time.Now())
+}
+
 // follow looks the list up, and begins anew wherever the job turns out to have gone.
 func (o *Order) follow() {
 	defer o.list.Close()

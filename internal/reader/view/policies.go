@@ -166,7 +166,7 @@ func (p *policies) read(file tree.Stub, bytes []byte, offset int64) {
 }
 
 // isCold reports whether some of a file that is being read has had to cross the link.
-func (p *policies) isCold(file tree.Ino) bool { return p.ahead.isCold(file) }
+func (p *policies) isCold(file tree.Ino) bool { return p.orders.isCold(file) || p.ahead.isCold(file) }
 
 // count brings the view's counters up to date, and returns the bytes of look-ahead.
 func (p *policies) count() (lookAhead, unread int64) {

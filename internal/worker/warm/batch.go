@@ -9,12 +9,12 @@ import (
 	"farsnap/internal/reader/view"
 )
 
-// The batches under way cover 384 MiB, five times what 10 Gb/s carries in 60 ms,
-// or 49,000 small files.
+// The batches under way cover 1 GiB, a third more than 100 Gb/s carries in 60 ms, or 131,000
+// small files. The stores' credits and windows decide how much of that is in flight.
 const (
 	batchBytes  = 8 << 20
 	batchBlocks = 1024
-	batchesOut  = 48
+	batchesOut  = 128
 )
 
 // batch is some blocks of one view, each with its part of its file's bytes.
