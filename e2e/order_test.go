@@ -78,7 +78,7 @@ func TestAnOrderFetchesWhatItsUserMayRead(t *testing.T) {
 
 func TestAnOrderOutlastsItsAgentAndFindsAJobThatJumps(t *testing.T) {
 	s := newSite(t)
-	first, later, rank := s.writeSet("first", 5), s.writeSet("later", 100), s.writeSet("rank", 5)
+	first, later, rank := s.writeSet("first", 5), s.writeSet("later", 200), s.writeSet("rank", 5)
 	s.writeSet("unlisted", 1)
 	s.up()
 	mount := s.mount("worker-0")
@@ -91,9 +91,9 @@ func TestAnOrderOutlastsItsAgentAndFindsAJobThatJumps(t *testing.T) {
 	s.link(lab.LinkHeal)
 	s.awaitHydrated("first")
 	s.awaitHydrated("rank")
-	assert.EqualValues(t, 100_000, s.coldBytes("later"))
+	assert.EqualValues(t, 200_000, s.coldBytes("later"))
 
-	shell(t, `cd "$1"; seq 0 69 | xargs -P 8 -I N cmp N "$2/N"`, mount+"/later", s.live("later"))
-	s.awaitHydrated("later")
+	shell(t, `cd "$1"; seq 0 2 139 | xargs -P 8 -I N cmp N "$2/N"`, mount+"/later", s.live("later"))
+	s.awaitHydrated("later/1[4-9]?")
 	assert.EqualValues(t, 1000, s.coldBytes("unlisted"))
 }

@@ -16,8 +16,8 @@ const (
 	// An order searches after leastStrays in a row, and after twice as many each time that it finds nothing.
 	leastStrays, mostStrays = 64, 1 << 16
 	keptStrays              = 256
-	// runLines is how many lines in a row show the job's place. Another shuffle of the same files has no such run.
-	runLines = 4
+	// A run of runLines shows the job's place, if each is within maxStride of the last. Another shuffle of the same files has none.
+	runLines, maxStride = 8, 16
 	// maxDoubtful bounds the runs that one search looks up although their directories have other names, as through a link.
 	maxDoubtful = 256
 )
@@ -89,17 +89,20 @@ func (v *View) nameStrays(ctx context.Context, strays []stray) namedStrays {
 	return n
 }
 
-// findIn returns the first line of the first run that names only these files.
+// findIn returns the first line of the first run that names these files.
 func (n namedStrays) findIn(ctx context.Context, list List, from int64) (line int64, found bool) {
-	run, doubtful := 0, 0
+	var run []int64
+	doubtful := 0
 	for line, name := range list.Paths(from) {
 		dir, name := path.Split(name)
-		if run++; !n.names[name] {
-			run = 0
-		}
 		if line%lookupBatch == 0 && ctx.Err() != nil {
 			break
-		} else if run < runLines {
+		} else if !n.names[name] {
+			continue
+		} else if len(run) > 0 && line-run[len(run)-1] > maxStride {
+			run = run[:0]
+		}
+		if run = append(slices.Delete(run, 0, len(run)/runLines), line); len(run) < runLines {
 			continue
 		}
 		if !n.paths[[2]string{path.Base(dir), name}] {
@@ -107,8 +110,8 @@ func (n namedStrays) findIn(ctx context.Context, list List, from int64) (line in
 				continue
 			}
 		}
-		if start := line - runLines + 1; n.begin(ctx, list, start) {
-			return start, true
+		if n.begin(ctx, list, run[0]) {
+			return run[0], true
 		}
 	}
 	return 0, false
@@ -116,13 +119,14 @@ func (n namedStrays) findIn(ctx context.Context, list List, from int64) (line in
 
 // begin reports whether a list goes on with a run of these files.
 func (n namedStrays) begin(ctx context.Context, list List, from int64) bool {
-	run := 0
+	seen, left := map[tree.Ino]bool{}, runLines*maxStride
 	for file := range list.Files(ctx, from) {
-		if !n.files[file.Ino] {
+		if n.files[file.Ino] {
+			seen[file.Ino] = true
+		}
+		if left--; left == 0 || len(seen) == runLines {
 			break
-		} else if run++; run == runLines {
-			return true
 		}
 	}
-	return false
+	return len(seen) == runLines
 }
