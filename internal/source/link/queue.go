@@ -54,6 +54,9 @@ const (
 	// The credits are how far a flow that has been quiet may run ahead of busy
 	// ones. A job's covers the first reads of all its workers, and is also its turn.
 	shareCredit, userCredit, jobCredit, partCredit = 4 << 20, 32 << 20, 32 << 20, 8 << 20
+	// A job gains little from a part of its look-ahead, so a user's jobs take turns that hold an environment.
+	// With equal shares, later copies and data sets would keep passing the one that sends the originals.
+	lookAheadTurn = 1 << 30
 	// partTurn sends a store its small files in runs, which it then syncs and copies together.
 	partTurn = block.Size
 	// streamArrears lets a job make up for the pause between one large file and the
@@ -206,6 +209,8 @@ func (s *Server) jobFlowLocked(sh share, o owner) *fair.Flow[*request] {
 		user.SetLongestWait(streamWait)
 	case shareWaited:
 		user.SetTurn(jobCredit)
+	case shareLookAhead:
+		user.SetTurn(lookAheadTurn)
 	}
 	job := user.Child(o.job, weight)
 	job.SetTurn(partTurn)

@@ -126,12 +126,7 @@ func (s *Server) settleLocked(r *request, answer reply, now time.Time) {
 	}
 	size := answer.size()
 	refund := size - r.cost
-	if r.class == pb.Class_CLASS_LOOK_AHEAD && errors.Is(answer.err, errReferred) {
-		// A copy takes a read like any block. If its job got that free, the one that sends the originals would end last.
-		s.flow(r.share()).Charge(refund)
-	} else {
-		r.item.Flow().Charge(refund)
-	}
+	r.item.Flow().Charge(refund)
 	s.linkCap.spend(now, refund)
 	s.addLoadLocked(r.session, load{inFlight: size})
 	// An error that the server's own end caused is no answer.

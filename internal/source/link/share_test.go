@@ -3,11 +3,9 @@ package link
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/mem"
 
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -66,18 +64,19 @@ func TestABlockThatTwoStreamsWantGoesInTheOrderOfEach(t *testing.T) {
 	assert.Len(t, d.streamed, 9+20)
 }
 
-func TestLookAheadThatSendsOriginalsKeepsUpWithCopies(t *testing.T) {
+func TestAUsersLookAheadGoesInTheOrderOfArrivalForATurn(t *testing.T) {
+	const turn = lookAheadTurn / block.Size
 	d := newDesk(t)
-	d.ask(lookAhead, "1:first", fileBlocks(noise, 1, 512<<20))
-	d.ask(lookAhead, "2:copy", fileBlocks(noise, 2, 512<<20))
-	d.session.cancel() // Nothing need be sent.
-	answers := map[string]reply{"first": {frame: make(mem.SliceBuffer, block.Size)}, "copy": {err: errReferred}}
-	turns := map[string]int{}
-	for range 1000 {
-		r, _ := d.queue.Next()
-		d.startLocked(r, time.Now())
-		d.settleLocked(r, answers[r.owner.job], time.Now())
-		turns[r.owner.job]++
-	}
-	assert.InDelta(t, 500, turns["first"], 10)
+	d.ask(lookAhead, "1:first", fileBlocks(noise, 1, 2*lookAheadTurn))
+	d.take(turn / 4)
+	d.ask(lookAhead, "1:later", fileBlocks(noise, 2, lookAheadTurn))
+	assert.Equal(t, map[string]int{"first": turn / 2}, d.take(turn/2))
+	assert.InDelta(t, turn/4, d.take(turn / 2)["later"], 2)
+}
+
+func TestAUsersWaitedReadsLeaveTheirLookAheadUrgent(t *testing.T) {
+	d := newDesk(t)
+	d.allowances.users["1"] = userAllowance
+	d.ask(lookAhead, "1:job", fileBlocks(noise, 1, 4<<20))
+	assert.True(t, d.session.requests[d.tickets].urgent)
 }
