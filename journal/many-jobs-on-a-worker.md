@@ -19,3 +19,20 @@ The two changes weren't measured apart. Looks no longer overlap, so they take on
 | Keep masters out of the table that jobs copy, in a namespace of the keeper's | It makes every table short, and a job's start cheaper too. But the look still visits each process, and views of the released agent have their masters in the old place |
 | Unmount first, and look only if the connection lives on | Level. But `run` gives its view back while it still holds the namespace, and without a mount the connection can be ended only through `fusectl` |
 | Skip the namespaces that are older than the view | A guess: a process can attach a view in the namespace that it has |
+
+## Told by `run`
+
+`run` adopts its job's orphans and holds its namespace, so at the end it knows whether any process is left. It now says so as it gives the view back. If every use of a view
+has ended so, the agent makes no look, and unmounts the master without reading its own table. A view's start asks the master for its device number, and the table is read for lost mounts only while there is a `mount`.
+
+The agent's CPU for each of 150 jobs, eight at a time, on six shared cores. What it spends on the standing jobs meanwhile, 0.10 cores, is taken off. One run each:
+
+| | Alone | Beside 200 |
+|---|---|---|
+| Before | 23 ms | 77 ms |
+| Told | 13 ms | 9 ms |
+
+An earlier pair of 80 jobs gave 22 and 66, against 13 and 10. The changes weren't measured apart; in a profile before them, the look took 42% and the agent's own table 6%.
+Without the check for orphans, one in a namespace of its own kept its working directory: `reads/orphan-in-its-own-namespace-loses-the-view.sh`.
+
+**Still not level:** Slurm's steps, which end with their process and say nothing; writable jobs; jobs that leave a process; and views that an earlier agent made. Those take the look as before.

@@ -460,6 +460,7 @@ func (x *ResultsPlace) GetForeign() bool {
 type ReturnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Use           string                 `protobuf:"bytes,1,opt,name=use,proto3" json:"use,omitempty"`
+	Deserted      bool                   `protobuf:"varint,2,opt,name=deserted,proto3" json:"deserted,omitempty"` // no process of the job is left, and no other has its mounts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +500,13 @@ func (x *ReturnRequest) GetUse() string {
 		return x.Use
 	}
 	return ""
+}
+
+func (x *ReturnRequest) GetDeserted() bool {
+	if x != nil {
+		return x.Deserted
+	}
+	return false
 }
 
 type ReadsReply struct {
@@ -1067,9 +1075,10 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\fResultsPlace\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05hides\x18\x02 \x01(\bR\x05hides\x12\x18\n" +
-	"\aforeign\x18\x03 \x01(\bR\aforeign\"!\n" +
+	"\aforeign\x18\x03 \x01(\bR\aforeign\"=\n" +
 	"\rReturnRequest\x12\x10\n" +
-	"\x03use\x18\x01 \x01(\tR\x03use\">\n" +
+	"\x03use\x18\x01 \x01(\tR\x03use\x12\x1a\n" +
+	"\bdeserted\x18\x02 \x01(\bR\bdeserted\">\n" +
 	"\n" +
 	"ReadsReply\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1a\n" +

@@ -142,8 +142,8 @@ func (c *Client) BorrowFor(ctx context.Context, pidfd *os.File, r *pb.ViewReques
 }
 
 // Return ends a use that Borrow began, and reports on the view.
-func (c *Client) Return(ctx context.Context, use string) (View, error) {
-	report, err := c.agent.Return(ctx, &pb.ReturnRequest{Use: use})
+func (c *Client) Return(ctx context.Context, use string, deserted bool) (View, error) {
+	report, err := c.agent.Return(ctx, &pb.ReturnRequest{Use: use, Deserted: deserted})
 	return ViewOf(report), Plain(err)
 }
 

@@ -145,6 +145,9 @@ func (s service) Return(ctx context.Context, r *pb.ReturnRequest) (*pb.AgentView
 	if err := u.checkOwner(local.CallerOf(ctx)); err != nil {
 		return nil, err
 	}
+	s.mu.Lock()
+	u.deserted = r.Deserted
+	s.mu.Unlock()
 	s.endUse(m, u)
 	return report, nil
 }

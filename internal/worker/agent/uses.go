@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,8 +54,9 @@ type use struct {
 	Gap     string `json:"gap,omitzero"`     // its first error at a gap that another user may have made
 	Misled  string `json:"misled,omitzero"`  // fails the job at its end: see followWrong
 	// news is closed at each of those, or at the use's end.
-	news chan struct{}
-	idle bool // it is about to be ended for that, which is news too
+	news     chan struct{}
+	deserted bool // its job has said that no process of it is left
+	idle     bool // it is about to be ended for that, which is news too
 
 	behind    string // as Lease.Behind
 	records   bool   // it asks for a recorder
@@ -108,7 +110,9 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 		return nil, errViewEnded
 	}
 	a.watchLocked(m, u)
-	go a.reapUnmounted()
+	if u.isMount() {
+		go a.reapUnmounted()
+	}
 	grant := &pb.ViewGrant{View: m.reportLocked(caller.UID), Use: u.ID, Layer: u.layer, LayerNanos: int64(u.layerTook), Records: u.records, Results: u.results}
 	if u.behind != "" {
 		grant.Warnings = append(grant.Warnings, u.behind)
@@ -246,6 +250,10 @@ func (a *agent) attachIfAllowed(caller *local.Caller, u *use, tree, dir *os.File
 func (a *agent) endUse(m *mounted, u *use) {
 	a.mu.Lock()
 	at := slices.Index(m.Uses, u)
+	if at >= 0 && !u.deserted {
+		m.accounted = false
+	}
+	deserted := m.accounted && m.writer.job == ""
 	last := at >= 0 && len(m.Uses) == 1 && a.dropLocked(m)
 	if last {
 		a.ending.Add(1)
@@ -255,7 +263,10 @@ func (a *agent) endUse(m *mounted, u *use) {
 		m.Uses = slices.Delete(m.Uses, at, at+1)
 	}
 	a.mu.Unlock()
-	if last {
+	if last && deserted {
+		m.unmountDeserted()
+		m.release()
+	} else if last {
 		m.unmount()
 		m.release()
 	} else if at >= 0 {
@@ -333,6 +344,9 @@ func (a *agent) awaitIdle(ctx context.Context, m *mounted) error {
 func (a *agent) reapUnmounted() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if len(a.dead) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(a.views)), func(m *mounted) bool { return m.public }) {
+		return // Each job's start and end changes the table, which lists all others.
+	}
 	table, err := mounts.Read()
 	if err != nil {
 		slog.Warn("can't read the table of mounts", "error", err)

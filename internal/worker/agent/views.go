@@ -32,6 +32,8 @@ type mounted struct {
 	fs         *fusefs.FS
 	saving     sync.Mutex // orders the writes of the record, and its removal
 	public     bool       // it is a `mount`
+	device     uint64     // of its files
+	accounted  bool       // each of its uses that has ended was deserted, and no earlier agent has had it
 	writer     writer
 	// blamed has the loop devices to which failed reads were traced.
 	blamed map[loopDevice]blame
@@ -53,8 +55,7 @@ func (a *agent) findLocked(pin *pb.Pin, options view.Options, added *use) *mount
 
 // hasMaster is false once someone has unmounted the master, which then can't be copied.
 func (m *mounted) hasMaster() bool {
-	table, err := mounts.Read()
-	return err == nil && table.Shows(m.id, m.master)
+	return m.device != 0 && mounts.DeviceAt(m.master) == m.device
 }
 
 func (r *record) options() view.Options {
@@ -81,11 +82,12 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 		Pin: o.lease.Pin(), Root: pb.FromEntry(&root), LookAhead: options.LookAhead, ReadTimeout: options.ReadTimeout, AboveChecked: true, Uses: []*use{u}, Socket: a.socket,
 		Made: u.made,
 	})
-	m.writer = u.writer
+	m.writer, m.accounted = u.writer, true
 	if u.isMount() && len(o.above) > 0 { // Any other use is in a namespace of the caller's.
 		m.Guard = &guard{Mounter: u.Owner.Uid, Above: o.above}
 	}
 	device, err := mounts.Create(m.master, m.id)
+	m.device = mounts.DeviceAt(m.master)
 	if err == nil && u.records {
 		err = m.startRecorder()
 	}
@@ -133,7 +135,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 		slog.Warn("requests that are under way when this agent ends will hang", "view", m.id, "error", err)
 	}
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
-	m.fs.Watch(mounts.DeviceOf(m.id), func(failure fusefs.Failure) { a.noteFailure(m, failure) })
+	m.fs.Watch(m.device, func(failure fusefs.Failure) { a.noteFailure(m, failure) })
 	m.fs.Refuse(m.lease.Wrong)
 	go a.followWrong(m)
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
@@ -176,6 +178,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 			m.record, m.lease = *r, a.leases.Resume(r.Pin)
 			m.lease.RecallWrong(r.Wrong)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
+				m.device = mounts.DeviceOf(id)
 				m.view = a.host.Reopen(m.lease, m.options(), root)
 				a.serveLocked(m, device)
 				for _, u := range m.Uses {
@@ -214,6 +217,16 @@ func (a *agent) dropLocked(m *mounted) (live bool) {
 }
 
 func (m *mounted) unmount() { m.unmountWith(fusefs.NewSurvey()) }
+
+// unmountDeserted reads no table of mounts, so that a job's end costs the same beside any number of others.
+func (m *mounted) unmountDeserted() {
+	if m.fs.Live().Err() == nil {
+		warnOfDrain(m.id, m.fs.Drain(fusefs.NoUsers(), false))
+	}
+	if err := mounts.DestroyMaster(m.master, m.device); err != nil {
+		slog.Warn("can't remove a view's mounts", "view", m.id, "error", err)
+	}
+}
 
 func (m *mounted) unmountWith(survey *fusefs.Survey) {
 	if m.fs != nil && m.fs.Live().Err() == nil {

@@ -32,6 +32,9 @@ type openFile struct{ dev, mount, ino uint64 }
 // NewSurvey returns one that looks only when it is first asked.
 func NewSurvey() *Survey { return &Survey{sync.OnceValue(looks.next)} }
 
+// NoUsers returns the survey for a mount that no process has any more.
+func NoUsers() *Survey { return &Survey{func() []*namespace { return nil }} }
+
 // looker makes one look at a time, so that many short jobs beside many long ones can't take more than a core.
 type looker struct {
 	looking sync.Mutex

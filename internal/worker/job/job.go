@@ -119,8 +119,9 @@ func (j *Job) Run(command []string, dir string) (Status, error) {
 	watched()
 	status, loss := j.judge(status)
 	err = errors.Join(cmp.Or(err, loss), j.endLayer(), j.recordErr, j.writeRecord())
+	deserted := !j.outlived && isChildless() // An orphan may have a namespace of its own.
 	for _, v := range j.views {
-		if report := v.giveBack(); report != nil {
+		if report := v.giveBack(deserted); report != nil {
 			v.watcher.Finish(os.Stderr, report.Stats)
 		}
 	}
@@ -188,7 +189,7 @@ func (j *Job) awaitFailure(running context.Context, v *view, kill func()) error 
 		if v == j.view {
 			j.recordErr, j.Record = j.writeRecord(), nil
 		}
-		v.giveBack()
+		v.giveBack(false)
 		return nil
 	case trusted:
 		fmt.Fprintln(os.Stderr, "farsnap:", failure)

@@ -24,8 +24,12 @@ func adoptOrphans() error {
 // before the job began, as when a script that has started others execs `run`.
 type family struct{ earlier []local.Process }
 
+func isChildless() bool {
+	return unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == unix.ECHILD
+}
+
 func newFamily() (f family) {
-	if unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == unix.ECHILD {
+	if isChildless() {
 		return f
 	}
 	for _, pid := range local.Descendants(os.Getpid()) {

@@ -127,7 +127,8 @@ func (v *view) inspect(ctx context.Context) (*pb.AgentView, error) {
 }
 
 // giveBack ends the job's use of the view, and returns nil unless the agent confirms that.
-func (v *view) giveBack() *agent.View {
+// deserted spares the agent a search of the machine for processes that still use it.
+func (v *view) giveBack(deserted bool) *agent.View {
 	ctx, cancel := context.WithTimeout(context.Background(), returnTimeout)
 	defer cancel()
 	client, err := agent.Dial(v.cfg)
@@ -135,7 +136,7 @@ func (v *view) giveBack() *agent.View {
 		return nil
 	}
 	defer client.Close()
-	report, err := client.Return(ctx, v.grant.Use)
+	report, err := client.Return(ctx, v.grant.Use, deserted)
 	if err != nil {
 		return nil
 	}

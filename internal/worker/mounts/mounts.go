@@ -89,12 +89,40 @@ func Destroy(path, view string) error {
 	if err != nil {
 		return err
 	}
-	err = table.unmountAll(view, unix.MNT_FORCE|unix.MNT_DETACH)
-	// This also takes the master out of the namespaces that were copied from ours.
-	if removeErr := os.Remove(path); !errors.Is(removeErr, fs.ErrNotExist) {
-		err = errors.Join(err, removeErr)
+	return errors.Join(table.unmountAll(view, unix.MNT_FORCE|unix.MNT_DETACH), removeMaster(path))
+}
+
+// DestroyMaster is Destroy for a view, with that device number, of which this namespace has no copy.
+func DestroyMaster(path string, device uint64) (err error) {
+	if spot := spotAt(path); spot.IsMountTop && spot.Device == device {
+		err = unmountAt(path, spot.Mount, unix.MNT_FORCE|unix.MNT_DETACH)
 	}
-	return err
+	return errors.Join(err, removeMaster(path))
+}
+
+// removeMaster also takes the master out of the namespaces that were copied from ours.
+func removeMaster(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// DeviceAt returns the device number of what is mounted at path, or 0.
+func DeviceAt(path string) uint64 {
+	if spot := spotAt(path); spot.IsMountTop {
+		return spot.Device
+	}
+	return 0
+}
+
+// spotAt is zero after any error.
+func spotAt(path string) (spot Spot) {
+	if dir, err := OpenDir(path); err == nil {
+		spot, _ = Inspect(dir)
+		dir.Close()
+	}
+	return spot
 }
 
 // Abort has all calls on a view fail, as Destroy does, but leaves its mounts where they are.
@@ -230,6 +258,7 @@ func OpenDir(path string) (*os.File, error) {
 // Spot describes a file as a place to mount on.
 type Spot struct {
 	Mount      uint64 // the id of the mount that it lies in
+	Device     uint64
 	IsDir      bool
 	IsMountTop bool
 	Owner      uint32
@@ -246,7 +275,7 @@ func Inspect(f *os.File) (Spot, error) {
 		return Spot{}, errors.New("this kernel doesn't identify mounts; the agent needs Linux 5.8 or later")
 	}
 	return Spot{
-		Mount: stat.Mnt_id, Owner: stat.Uid,
+		Mount: stat.Mnt_id, Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor), Owner: stat.Uid,
 		IsDir: stat.Mode&unix.S_IFMT == unix.S_IFDIR, IsMountTop: stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 	}, nil
 }

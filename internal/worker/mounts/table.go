@@ -98,16 +98,6 @@ func (t Table) HasDevice(number uint64) bool {
 	return false
 }
 
-// Shows reports whether the view is mounted at path, which has no symbolic links.
-func (t Table) Shows(view, path string) bool {
-	for id, mount := range t {
-		if mount.Mountpoint == path && t.View(id) == view {
-			return true
-		}
-	}
-	return false
-}
-
 // ShowsDir reports whether any mount is of a directory in a view's root, or of something below that.
 func (t Table) ShowsDir(view, name string) bool { return len(t.ofDir(view, name)) > 0 }
 
