@@ -101,8 +101,24 @@ the walk is one flag. They share the rule for when a ctime can be trusted.
 
 `omission-reaches-a-job` had a job that read nothing and had to fail. It now has two that read the wrong file and must fail, and two that didn't and must succeed, and it refuses a scan.
 
+### Three million changes
+
+A lab on btrfs in a loop file, on six cores shared with a load of 50 to 150, one run each. The tree had 2.5 million files of one byte, 100 to a directory.
+Then 1.25 million were rewritten, 1 million made, 375,000 renamed and 375,000 deleted. The program named 2.65 million inodes.
+
+| | Wall | CPU of the source |
+|---|---|---|
+| The example program's list, in Python on one core | 121 s | |
+| The comparison and the fold, peaking at 3.1 GB | 139 s | 286 s, or 95 µs a change |
+| Until the destination had applied it | 4 s more | |
+| `verify --listing` of the 3.15 million, which found no difference | 90 s | 201 s |
+| A walk of them, with none changed | 29 s | 100 s |
+
+Three quarters of the walk is in the kernel: `statx` 51%, since each new snapshot's inodes are cold, and `listxattr` 20%. The diff wasn't profiled.
+
 ### Checks
 
+- `lab burst --files 10000 --workers 12 --mounts 3 --look-ahead --btrfs DIR --snapshots-by deploy/command/btrfs-snapshots`, with a diff of 1,524 files under way, gave no wrong answer in 121 MB.
 - `farsnap conform` passed on btrfs, on btrfs under bindfs (no birth times), and without a list on ext4, XFS and ext4 under bindfs, whose snapshots were copies of a frozen image. Those reuse inode numbers.
 - 24 seeds of nine rounds, with a part of every other list dropped: each stale file was among the names told, no right snapshot was blamed, and each next snapshot was right with no scan.
 - No claim is made of any vendor's file system, since none was run.
