@@ -21,9 +21,8 @@ func (b *Binding) MoveTo(core int) {
 	switch {
 	case core == Anywhere && b.bound:
 		b.bound = false
-		if unix.SchedSetaffinity(0, &b.usual) == nil { // Otherwise the thread ends with the goroutine.
-			runtime.UnlockOSThread()
-		}
+		_ = unix.SchedSetaffinity(0, &b.usual) // It fails only if a cpuset has taken them all, and has then given others.
+		runtime.UnlockOSThread()
 	case core == Anywhere, b.bound && core == b.core:
 	case b.bound || unix.SchedGetaffinity(0, &b.usual) == nil:
 		if !b.bound {
