@@ -60,6 +60,22 @@ A lone follower took 1.02, 0.99 and 1.12 s against 1.21, 0.97 and 1.04. Beside t
 A `mount` started two helpers, each with a mount namespace of its own. Making one copies the machine's table under its one lock, and ending one waits for all cores. Now one helper makes both copies, in no
 namespace unless there are scratch directories to bind. That leaves one such wait of three. A loader's start no longer reads the table, unless its view has a layer. This was found with `strace` on a machine where a join took 3 to 7 s, and wasn't timed by itself.
 
+## Turns that move up
+
+The later half of [the turns](turns.md) share the kernel's last level, so half of a crowd finishes together, and then needs 6.5 s of the link. We tried moving each view up by one turn a second, so that the levels are used again.
+
+A fluid model has 188 machines of eight views, in which a level is worth a tenth. It gives the job p99, in seconds after the files begin to flow:
+
+| Work on a machine; on the link, s | 15; 13 | That, on uneven machines | Those, with 15; 24 | 22; 24 |
+|---|---|---|---|---|
+| As it is | 21.0 | 23.2 | 29.0 | 33.1 |
+| A turn a second, three levels apart | 19.3 | 23.0 | 28.8 | |
+| That, if the first packs come 4 s late | 20.2 | 23.1 | 29.8 | 35.5 |
+| A turn in 1.5 s, with those late packs | 19.1 | 22.7 | 28.9 | 32.8 |
+
+**It wasn't kept.** A clock that runs ahead of the machine puts the early turns level before any has finished, and in the storm the first finished 6 s after the front. The slowest machine sets the p99 on uneven ones, whatever the order.
+Eight real followers on four shared cores showed no clear gain: the mean of their ends was 0.73 and 0.82 of the last, against 0.76 and 0.83. The last row is the one to try in a storm, with a turn's lifetime at 30 s.
+
 ## What gained nothing
 
 | On the small rig | CPU-s, beside the control | |
