@@ -77,7 +77,7 @@ The manual leaves these constants out.
   shared files get its cores and disk first. It pauses for 3 s at a stretch, and for a quarter of the time in the long run.
 
 `waited` and `look-ahead` pass streams only within an allowance. Beyond it they share the streams' weight, and keep their
-names in reports. Look-ahead may use three quarters of each allowance.
+names in reports. Look-ahead may use three quarters of a job's allowance, and has [as large a part of a user's to itself](plans-in-turn.md).
 
 | Allowance, before compression | At once | Comes back at |
 |---|---|---|

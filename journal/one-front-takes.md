@@ -15,3 +15,26 @@ The others ask the stores file by file, and their budgets still buy the plan. A 
 | Refuse more offers | Parallel readers would wait for a serial front's cold files, which the scripts in `e2e/bugs/crowd` forbid |
 | Longer leases | Followers would wait as long for a dead front |
 | One taker for all users | One user would set another's pace |
+
+## Figures
+
+20 mounts, three environments of 0.5 GB and three stores, on ten cores of a busy machine. These are single runs, and no answer was wrong.
+
+| | Takers | Taken, GB | CPU-s: agents | Stores | Job p99, s |
+|---|---|---|---|---|---|
+| Similar, before: at a load of 350; of 200 | 15; 9 | 6.6; 5.5 | 86; 68 | 61; 52 | 35.2; 24.0 |
+| Similar, now | 4 | 3.7 | 60 | 45 | 16.5 |
+| Mixed, now | 5 | 3.5 | 62 | 60 | 22.3 |
+| Plain, now | 2 | 1.0 | 39 | 19 | 8.9 |
+
+The bytes include the data that ready workers' look-ahead took.
+
+With 60 mounts on 32 cores, Similar took 50.5 s beside a plain burst of 18.3, and a mount 13.1 CPU-s against 6.4. At b31120cc, on a noisier host, it took 55.1 beside 23.9, and 12.6 against 8.6. Mixed took 43.1 there.
+So **Similar went from 2.8 to 2.3 times the plain burst, and misses the target of 1.5**. Its first job was ready only at 42.8 s, against 20.2 before. We have no timeline of that run.
+
+## What stands in the way
+
+- **Most of the gap is Mixed's.** Each program needs a taker, and jobs end at different times, so ready workers stream while the others start. In a run of 40 mounts they pulled most of its 10 GB, and the stores, source and link then had two thirds of the CPU.
+  The stores there held 4.5 GB, and late jobs met cold files in environments that had landed, so the streams had probably evicted those.
+- **A taker takes twice what its job reads.**
+- **Parallel readers may begin two lists** in the same moment, and each has a taker.
