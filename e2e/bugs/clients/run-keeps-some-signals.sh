@@ -1,5 +1,5 @@
 #!/bin/bash
-# jobs.md says that `run` passes on all signals but those that stop a process. SIGRTMIN and SIGABRT end `run` itself, which kills the
+# docs/internals/views.md says that `run` passes on all signals but those that stop a process. SIGRTMIN and SIGABRT end `run` itself, which kills the
 # command before its handler can run, and SIGXFSZ, SIGIO and SIGPROF are dropped. Breaks MOUNT4.
 . "$(dirname "$0")/../lib.sh"
 up --source synthetic:1000 --workers 1 --catalogs 1 --stores 1

@@ -1,7 +1,7 @@
 #!/bin/bash
 # btrfs with `follow`. The data's disk is put back from an image, and the operator runs `snapshot --allow-older --wait` to give jobs
 # the image's snapshot. A job still pins that one, so the command succeeds and does nothing: new jobs get the lost tree, and EIO
-# for its cold files. Breaks TREE13 and retention.md's "Never going back".
+# for its cold files. Breaks TREE13 and failures.md's "When new snapshots wait".
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-answers/common.bash"
 snapshots_source 300M

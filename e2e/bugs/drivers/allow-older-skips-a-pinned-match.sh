@@ -1,6 +1,6 @@
 #!/bin/bash
 # Directory driver. The site deletes a bad snapshot, and the operator runs `snapshot --allow-older --wait` to go back. A job still
-# pins the older one, so the command succeeds and does nothing: new jobs get the bad tree. Breaks TREE13 and retention.md's "Never going back".
+# pins the older one, so the command succeeds and does nothing: new jobs get the bad tree. Breaks TREE13 and failures.md's "When new snapshots wait".
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-answers/common.bash"
 snapshots_source

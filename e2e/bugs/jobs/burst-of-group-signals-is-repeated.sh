@@ -1,6 +1,6 @@
 #!/bin/bash
 # A job's process group is sent one real-time signal 20 times, half a millisecond apart. The command gets it more than 20 times,
-# though jobs.md says that `run` doesn't repeat a group's signal. In the control the command runs without `run`.
+# though docs/internals/promises.md says that `run` doesn't repeat a group's signal. In the control the command runs without `run`.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source 300M
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 1 --rtt 2ms

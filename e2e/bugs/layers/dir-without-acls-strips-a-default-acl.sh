@@ -2,7 +2,7 @@
 # DIR lies on a file system without POSIX ACLs, as on NFSv4. The snapshot's directory has a default ACL that keeps others out of new files.
 # One job adds a file there. The next finds the directory without that ACL, which no job removed, so everybody can read its result.
 # In the control DIR's file system has ACLs.
-# Promise (writable.md): "No copy is open to a user whom its original keeps out: where a group or ACL can't be kept, the mode is narrower".
+# Promise (docs/internals/promises.md): "No copy is open to a user whom its original keeps out: where a group or ACL can't be kept, the mode is narrower".
 # Cause: since 6e9529a7 judgeDir in layer/changes.go marks a directory that has a default ACL as stripped. setAttributes ignores that
 # the copy out couldn't store it, and the copy in then removes the snapshot's.
 . "$(dirname "$0")/../lib.sh"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # An operator has given ada a setgid directory of a group that she isn't in, so her files there are closed to her own group. One job adds a file.
 # In the next, the directory has her own group, which can then read that job's result. In the control the first job writes nothing.
-# Promise (writable.md): "No copy is open to a user whom its original keeps out".
+# Promise (docs/internals/promises.md): "No copy is open to a user whom its original keeps out".
 # Cause: the copy out can't keep the group, and at the copy in setAttributes in layer/attributes.go gives the snapshot's directory the copy's.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job writes files of the usual mode 644 in a directory of mode 700, and its DIR is open to others. While they are copied out, bob
 # reads them at DIR/.farsnap-layer/part. In the control the files themselves have mode 600.
-# Promise (writable.md): "No copy is open to a user whom its original keeps out".
+# Promise (docs/internals/promises.md): "No copy is open to a user whom its original keeps out".
 # Cause: replace in layer/writer.go gives partFile its final mode before the rename, and openKept in kept.go makes its directory 755.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job writes below root's open directory p. The source then closes p to all but ada's group, and gets a private file there.
 # A job on that snapshot, with --writable-rebase, adds to the file. In the control it has a new DIR.
-# Promise (writable.md): "No copy is open to a user whom its original keeps out".
+# Promise (docs/internals/promises.md): "No copy is open to a user whom its original keeps out".
 # Cause: enter in layer/receive.go leaves a kept directory as it is if the job hasn't changed it, though the new snapshot has.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

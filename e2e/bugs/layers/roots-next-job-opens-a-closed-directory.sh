@@ -1,7 +1,7 @@
 #!/bin/bash
 # Root's job closes one of a user's directories, and writes a result there. The next job finds the directory open again, and by adding
 # a file opens DIR's copy too. In the control the directory is root's own.
-# Promise (LAYER3, LAYER8, writable.md): the next job starts with the changes, and "No copy is open to a user whom its original keeps out".
+# Promise (LAYER3, LAYER8, docs/internals/promises.md): the next job starts with the changes, and "No copy is open to a user whom its original keeps out".
 # Cause: at the copy in, setAttributes in layer/attributes.go leaves others' directories as they are, though root may change them.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The source remembers 30 days of changes, so a resync ships only the net change (TREE4, docs/retention.md). After a handover,
+# The source remembers 30 days of changes, so a resync ships only the net change (TREE4, docs/internals/recovery.md). After a handover,
 # the catalog node is restored from a backup that is two small snapshots old. In the control there is no handover.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source/common.bash"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# For an hour after a `release` has failed, the source runs `hold` on its snapshots at least once a minute (drivers.md; HOLD1, DIR8).
+# For an hour after a `release` has failed, the source runs `hold` on its snapshots at least once a minute (docs/internals/source.md; HOLD1, DIR8).
 # The release of hourly.1 is stalled behind ssh, which loses its connection. The next try works. The source restarts, or with
 # HANDOVER=1 hands over, and forgets the failure. The site rotates, and the first release ends. In the control it runs on.
 . "$(dirname "$0")/../lib.sh"

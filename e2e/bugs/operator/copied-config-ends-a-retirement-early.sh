@@ -1,5 +1,5 @@
 #!/bin/bash
-# `retire` returns when a store can be switched off, and a second store under one name is left out (OPS12, docs/stores.md). A new
+# `retire` returns when a store can be switched off, and a second store under one name is left out (OPS12, docs/internals/promises.md). A new
 # machine was given a running store's directory by mistake. `init` writes listen = ":7400", so it starts there as it is; here another
 # loopback address stands for that machine. When the store is retired, the empty copy reports that all is handed over.
 # The store is paused for a moment, as if it had terabytes to hand over. The control doesn't start the copy.

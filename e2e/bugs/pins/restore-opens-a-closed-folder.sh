@@ -1,5 +1,5 @@
 #!/bin/bash
-# "Closing a directory above the top keeps new views out of every pin" (pins.md). The directory is closed, that snapshot is applied, and a
+# "Closing a directory above the top keeps new views out of every pin" (docs/internals/promises.md). The directory is closed, that snapshot is applied, and a
 # user's old pin refuses them. The catalog node is then restored from a backup while the link is down. The stores give back the head
 # and the pins, but not the head's guards, so the user gets new views again. In the control the node is only restarted.
 # Cause: `~ways` (control/head.go) isn't in the witnesses' copy, and replica/ways.go sets it only once the node has the head's tree.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A line of a list that names nothing is tried again without its outer quotes (WARM4, warming.md). That fails for single quotes, in which `ls` shows
+# A line of a list that names nothing is tried again without its outer quotes (WARM4, docs/internals/views.md). That fails for single quotes, in which `ls` shows
 # a name with a space, and Python prints a string. The control has double quotes.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source 300M

@@ -1,5 +1,5 @@
 #!/bin/bash
-# "What is kept whole is never given up" (docs/stores.md, STORE22, DIR5, PIN1). A pin has one whole copy on the stores. The source then can't read one of its files, and the store
+# "What is kept whole is never given up" (docs/internals/storage.md, STORE22, DIR5, PIN1). A pin has one whole copy on the stores. The source then can't read one of its files, and the store
 # that has that file is down during a try. The try counts its first copy as whole without the file, which replaces the earlier one, so the store frees the only copy
 # when it is back. In the control the store stays up.
 . "$(dirname "$0")/../lib.sh"

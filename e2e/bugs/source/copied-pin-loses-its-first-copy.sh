@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin made with --like outlasts its model, and what is kept whole stays (PIN7, PIN1, STORE22, docs/stores.md). A pin fits in the stores only once, and
+# A pin made with --like outlasts its model, and what is kept whole stays (PIN7, PIN1, STORE22, docs/internals/storage.md). A pin fits in the stores only once, and
 # the site has pruned its snapshot. Between two tries its `Move` is 0, so `makeLike` lets the copy inherit nothing. When the job's own pin ends, the only copies
 # become evictable until the next try, which a large pin of that snapshot puts off. In the control the job's pin stays.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# What is kept whole stays, and a killed store costs only time (docs/stores.md, STORE22, DIR5, PIN1). A pin on an expiring head has two copies of everything. One store
+# What is kept whole stays, and a killed store costs only time (docs/internals/storage.md, STORE22, DIR5, PIN1). A pin on an expiring head has two copies of everything. One store
 # of three is down when the next copy comes, and the others have no room to stand in. `needsFirstCopy` is false for `KeptWhole`, but `mayAbandon` is true, so both copies
 # become evictable until the next try. The site prunes meanwhile. In the control no store is down.
 . "$(dirname "$0")/../lib.sh"

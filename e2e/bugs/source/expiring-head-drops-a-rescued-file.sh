@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pruned pin keeps its first copy, and "what is kept whole is never given up" (docs/stores.md, DIR5, PIN1). This one has lost a file, a store is down, and its whole tree
+# A pruned pin keeps its first copy, and "what is kept whole is never given up" (docs/internals/storage.md, DIR5, PIN1). This one has lost a file, a store is down, and its whole tree
 # is larger than the stores. A file changes, and is rescued in time. When the head has had half of `kept_for`, the stores give that copy up. In the control the head stays young.
 #   SMALL=1   the whole tree fits; this holds
 . "$(dirname "$0")/../lib.sh"

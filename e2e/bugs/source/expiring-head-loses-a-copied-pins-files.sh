@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin that can't have two copies "gets one copy of all that it would lose" (docs/stores.md, DIR5, PIN1, B9). Its first copy has what the head lacks. That head stays
+# A pin that can't have two copies "gets one copy of all that it would lose" (docs/internals/storage.md, DIR5, PIN1, B9). Its first copy has what the head lacks. That head stays
 # for all of `kept_for`, and the site deletes it when it makes the next, so the file that changes then is lost. In the control the site deletes it only after the next try.
 #   DOWN=1   there is room for two copies, but a store is down
 #   DOWN=pause   it is paused

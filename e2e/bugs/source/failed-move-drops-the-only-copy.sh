@@ -1,5 +1,5 @@
 #!/bin/bash
-# An expiring pin gets a first copy while only one machine has room (docs/stores.md, DIR5, PIN1). One store of two is down, so the other takes that copy. The store comes back
+# An expiring pin gets a first copy while only one machine has room (docs/internals/storage.md, DIR5, PIN1). One store of two is down, so the other takes that copy. The store comes back
 # with too little room, just before the site prunes. The hold is `stillHeld`, though expiring, so the move gives up the only copy. In the control the store has room.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"

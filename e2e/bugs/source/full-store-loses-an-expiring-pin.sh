@@ -1,5 +1,5 @@
 #!/bin/bash
-# While only one machine "is up or has room", and the hold can't last, it takes a first copy (docs/stores.md, DIR5, PIN1). Here one store of two lacks room.
+# While only one machine "is up or has room", and the hold can't last, it takes a first copy (docs/internals/storage.md, DIR5, PIN1). Here one store of two lacks room.
 # `Keeper.Keep` returns ErrNoRoom without waiting, so `shipInTime` never asks for that copy. In the control that store is down instead.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"

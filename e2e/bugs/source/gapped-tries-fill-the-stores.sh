@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin near the end of `kept_for` "first gets one copy of all that it would lose" (docs/stores.md, DIR5, PIN1). Only one copy of this one fits, and the source's disk
+# A pin near the end of `kept_for` "first gets one copy of all that it would lose" (docs/internals/storage.md, DIR5, PIN1). Only one copy of this one fits, and the source's disk
 # can't read one file. The try for each head labels all blocks again, and those labels stay, until a file that changes has no room. In the control the disk is sound.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"

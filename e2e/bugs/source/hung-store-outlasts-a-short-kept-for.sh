@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin that can't have two copies "gets one copy of all that it would lose" (docs/stores.md, DIR5, PIN1, B9). The site keeps snapshots for 14 s, which the config accepts,
+# A pin that can't have two copies "gets one copy of all that it would lose" (docs/internals/storage.md, DIR5, PIN1, B9). The site keeps snapshots for 14 s, which the config accepts,
 # and one store of two falls silent. The evacuation waits 15 to 20 s for it, so the expiring head's files are never copied. In the control that store is killed.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"

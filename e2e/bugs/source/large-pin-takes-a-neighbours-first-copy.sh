@@ -1,5 +1,5 @@
 #!/bin/bash
-# An evacuation that doesn't fit blocks no other pin's, and a pin that fits once keeps that copy (STORE24, docs/stores.md, DIR5, PIN1). Four pins have the same expiring
+# An evacuation that doesn't fit blocks no other pin's, and a pin that fits once keeps that copy (STORE24, docs/internals/storage.md, DIR5, PIN1). Four pins have the same expiring
 # snapshot, and three are too large. `oneCrowdedLocked` takes turns only by hold, so each try runs them side by side, and all find the share full. Nothing has
 # failed. In the control the large pins are left out.
 . "$(dirname "$0")/../lib.sh"

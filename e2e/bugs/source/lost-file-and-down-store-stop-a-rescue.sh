@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin whose snapshot was pruned gets one copy of all that it would lose, also while a store is down (docs/stores.md, DIR5, PIN1). A pruning in an outage cost it one file.
+# A pin whose snapshot was pruned gets one copy of all that it would lose, also while a store is down (docs/internals/storage.md, DIR5, PIN1). A pruning in an outage cost it one file.
 # Its rescue waits for the store that is down to deny those blocks, so it keeps nothing, and the file that changes next is lost too. In the control no store is down.
 #   INTACT=1   the store is down, but the pruning costs no file; this holds
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pruned pin "first gets one copy of all that it would lose" (docs/stores.md, DIR5, PIN1). This one has lost a file, and a store is down. Each head overtakes a try
+# A pruned pin "first gets one copy of all that it would lose" (docs/internals/storage.md, DIR5, PIN1). This one has lost a file, and a store is down. Each head overtakes a try
 # that has labelled all blocks again, and those labels stay, until a file that changes has no room. In the control the pin has lost no file.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"

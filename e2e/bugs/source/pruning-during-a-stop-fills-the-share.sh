@@ -1,5 +1,5 @@
 #!/bin/bash
-# An evacuation that doesn't fit gives its room back, and blocks no other pin's (STORE24, DIR5, PIN1, docs/stores.md). A large pin doesn't fit, and the site prunes its
+# An evacuation that doesn't fit gives its room back, and blocks no other pin's (STORE24, DIR5, PIN1, docs/internals/storage.md). A large pin doesn't fit, and the site prunes its
 # snapshot while the source is restarted. The ledger then doesn't call that `pruned`, so `mayAbandon` is false for good, and part of a first copy fills the share.
 # A later small pin loses its files. In the control the source sees the pruning.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin that fits in the stores once "gets one copy of all that it would lose" (docs/stores.md, DIR5, PIN1, B9). Between two tries it rests, for up to an hour, and
+# A pin that fits in the stores once "gets one copy of all that it would lose" (docs/internals/storage.md, DIR5, PIN1, B9). Between two tries it rests, for up to an hour, and
 # has no next hold. The site makes a copy in which one more small file has changed, and then prunes the oldest, as its timer does. The source has just released
 # the copy before, which the site still has, so the file is lost. In the control the site prunes only after the next try.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A pin that fits in the stores once "gets one copy of all that it would lose" (docs/stores.md, DIR5, PIN1). A store is retired, and its hand-over takes one heir past the
+# A pin that fits in the stores once "gets one copy of all that it would lose" (docs/internals/storage.md, DIR5, PIN1). A store is retired, and its hand-over takes one heir past the
 # user's share. Each try labels all blocks anew, which that heir refuses though it has them, so they are copied to the other, and the try fails. A small file that changes
 # later is never kept, though a store has ample room. In the control no store is retired.
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# One job's large pass displaces its own data first, and a small warm is spared for a day (docs/stores.md). A large warm is repeated though all of it is hydrated, so
+# One job's large pass displaces its own data first, and a small warm is spared for a day (docs/internals/storage.md). A large warm is repeated though all of it is hydrated, so
 # it needs no room and fetches nothing. It still has the stores stop sparing all ended jobs, and a later pass evicts the small warm's files. The control doesn't repeat it.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # One store of two is slow, and stays so. A job opens a cold file every two seconds. Each read that the sound store serves waits 0.5 s for
-# the slow one's copy, though stores.md says that readers wait "not at all while it stays so". Breaks CAT17. In the control no store is slow.
+# the slow one's copy, though docs/internals/storage.md says that readers wait "not at all while it stays so". Breaks CAT17. In the control no store is slow.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
 btrfs_source

@@ -1,6 +1,6 @@
 #!/bin/bash
 # With the agent down, 64 tasks look up one name, and the last few are killed. They wait behind the others, of which the keeper sends back only
-# one a second. Breaks the promise of docs/jobs.md that they die within a few seconds. In the control there are two tasks before them.
+# one a second. Breaks the promise of docs/internals/promises.md that they die within a few seconds. In the control there are two tasks before them.
 . "$(dirname "$0")/../lib.sh"
 btrfs_source
 mkdir "$DATA/set"
