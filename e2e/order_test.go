@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv"
 	"farsnap/internal/lab"
 	"farsnap/internal/lab/labtest"
 )
@@ -74,6 +75,33 @@ func TestAnOrderFetchesWhatItsUserMayRead(t *testing.T) {
 		left, err := os.ReadDir(s.Data("worker-1") + "/orders")
 		return err == nil && len(left) == 0
 	}, time.Minute, 10*time.Millisecond, "an order ends with its view")
+}
+
+func TestAnOrderIsGivenByTheSamplerForEachEpoch(t *testing.T) {
+	const script = `
+import sys
+from farsnap_order import Ordered
+class Sampler:
+    def set_epoch(self, epoch): self.epoch = epoch
+    def __iter__(self): return iter([2 * self.epoch + 1, 2 * self.epoch])
+sampler = Ordered(Sampler(), lambda i: f"{sys.argv[1]}/odd \n[set]/{i}")
+for epoch in range(2):
+    sampler.set_epoch(epoch)
+    print(list(sampler))
+`
+	testenv.NeedPrograms(t, "python3")
+	s := newSite(t)
+	names := s.writeSet("odd \n[set]", 5)
+	s.up()
+	bin := labtest.Dir(t)
+	require.NoError(t, os.Symlink(s.Options.Program, bin+"/farsnap"))
+	python := exec.CommandContext(t.Context(), "python3", "-Bc", script, s.mount("worker-0"))
+	python.Dir, python.Env = "../deploy/pytorch", append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "FARSNAP_CONFIG="+s.WorkerConfig(0))
+	assert.Equal(t, "[1, 0]\n[3, 2]", strings.TrimSpace(labtest.Output(t, python)))
+	for _, name := range names[:4] {
+		s.awaitHydrated(name)
+	}
+	assert.EqualValues(t, 1000, s.coldBytes(names[4]))
 }
 
 func TestAnOrderOutlastsItsAgentAndFindsAJobThatJumps(t *testing.T) {
