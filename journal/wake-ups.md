@@ -58,7 +58,7 @@ A lone follower took 1.02, 0.99 and 1.12 s against 1.21, 0.97 and 1.04. Beside t
 ## Joining
 
 A `mount` started two helpers, each with a mount namespace of its own. Making one copies the machine's table under its one lock, and ending one waits for all cores. Now one helper makes both copies, in no
-namespace unless there are scratch directories to bind. That leaves one such wait of three. A loader's start no longer reads the table, unless its view has a layer. This was found with `strace` on a machine where a join took 3 to 7 s, and wasn't timed by itself.
+namespace unless there are scratch directories to bind. That leaves one such wait of three. A loader's start no longer reads the table, unless its view has a layer. On a machine with a load of 230, fifteen mounts of each program in turn took 515 ms at the median, against 780. The two programs differed in other ways too.
 
 ## Turns that move up
 
@@ -74,7 +74,19 @@ A fluid model has 188 machines of eight views, in which a level is worth a tenth
 | A turn in 1.5 s, with those late packs | 19.1 | 22.7 | 28.9 | 32.8 |
 
 **It wasn't kept.** A clock that runs ahead of the machine puts the early turns level before any has finished, and in the storm the first finished 6 s after the front. The slowest machine sets the p99 on uneven ones, whatever the order.
-Eight real followers on four shared cores showed no clear gain: the mean of their ends was 0.73 and 0.82 of the last, against 0.76 and 0.83. The last row is the one to try in a storm, with a turn's lifetime at 30 s.
+Eight real followers on four shared cores showed no clear gain: the mean of their ends was 0.73 and 0.82 of the last, against 0.76 and 0.83.
+
+On the large rig, with hydrated files, turns for a crowd of any size and a link that needs 13 s for the first reads, one run each:
+
+| | Job p99, s | Median job |
+|---|---|---|
+| Turns as they are | 26.4 | 18.7 |
+| A turn a second, three levels apart | 25.6 | 18.0 |
+| That, with the late turns in `SCHED_IDLE` | 25.3 | 17.8 |
+| That, with the worker in `SCHED_BATCH` instead | 26.2 | 18.5 |
+
+Those differ by no more than equal runs do. In the first three nobody had the shared files before second 9, whatever its turn. We suspect the front, which no follower can pass, but didn't trace it.
+The model's last row is the one to try in a storm, with a turn's lifetime at 30 s.
 
 ## What gained nothing
 
@@ -92,6 +104,10 @@ Not built:
 - **Dropping pages behind the job,** so that the kernel uses the same ones again. It would spare first touches, which real machines don't pay for, and each later process of the job would read its files again.
 - **READDIRPLUS for a leg's files.** A leg has two files in each directory, so it would halve half of the round trips, and add an open and an inotify event to each.
 - **Answers prepared with a leg,** for about 90 ms.
+
+## Jobs of different users
+
+Ten mounts on the shared cores, in turn: root's took 19.0 and 35.9 s at 7.1 and 9.5 CPU-s each, and those of two ordinary users 23.8 and 30.7 s at 7.8. No answer was wrong, and the noise hides any difference.
 
 ## What stands in the way
 
