@@ -119,6 +119,7 @@ Three quarters of the walk is in the kernel: `statx` 51%, since each new snapsho
 ### Checks
 
 - `lab burst --files 10000 --workers 12 --mounts 3 --look-ahead --btrfs DIR --snapshots-by deploy/command/btrfs-snapshots`, with a diff of 1,524 files under way, gave no wrong answer in 121 MB.
+  Nor did 30 workers on 12,000 files with `--kill`, in 351 MB. `omission-reaches-a-job` also held on Linux 5.10.
 - `farsnap conform` passed on btrfs, on btrfs under bindfs (no birth times), and without a list on ext4, XFS and ext4 under bindfs, whose snapshots were copies of a frozen image. Those reuse inode numbers.
 - 24 seeds of nine rounds, with a part of every other list dropped: each stale file was among the names told, no right snapshot was blamed, and each next snapshot was right with no scan.
 - No claim is made of any vendor's file system, since none was run.

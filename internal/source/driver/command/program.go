@@ -60,8 +60,9 @@ func (d *Driver) ask(ctx context.Context, limit time.Duration, args ...string) (
 		return nil, fmt.Errorf("%q gave no answer in %v, and was killed", cmd.Args, limit)
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("run %q: %w", cmd.Args, ctx.Err())
+	case cmd.Process == nil: // Here and below the cause isn't wrapped, since it says nothing of any snapshot's files.
+		return nil, fmt.Errorf("can't start the command driver's program: %s", err.Error())
 	case err != nil && !errors.Is(err, exec.ErrWaitDelay):
-		// The cause isn't wrapped, since it says nothing of any snapshot's files.
 		return nil, fmt.Errorf("%q failed (%s) and said %q", cmd.Args, err.Error(), bytes.TrimSpace(said.kept))
 	}
 	records, err := parseAnswer(string(out.kept))
