@@ -8,7 +8,7 @@ The fault check once ended with `status` naming damage on a store's disk that no
 |---|---|---|
 | A buffered read meets a direct write at the end of a growing segment | 400,000 such reads on ext4 | None was wrong |
 | An old index brings back an echo's label | The echoes' model test, with an index from some steps before | Nothing, since it emptied all segments at once |
-| Any race with `kill -9` | A child process puts, reads, labels, releases and evicts, and is killed within 1.2 s, over and over | One count in about 350 kills: "the basis of an echo" |
+| Any race with `kill -9` | A child process puts, reads, labels, releases and evicts, and is killed within 1.2 s, over and over | One count in some hundreds of kills, and none in 833 after the fix: "the basis of an echo" |
 
 **The cause.** The index is saved every 5 s, and either copy of a label restores the other. So a kill brings back the labels that were last released. If eviction has meanwhile deleted the basis of an echo
 but not the echo, the first read finds a labelled echo without its basis. Nobody needs it, and no disk is at fault.
