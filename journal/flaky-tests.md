@@ -141,7 +141,11 @@ The first guess was the test's own polling. It now rests between looks, but that
 ## An oops in OpenZFS 2.1
 
 `TestTheShelterOutlastsTheSourcesDirectory` once hung its machine. Mounting an encrypted dataset that had just been received raw gave a null pointer in `zio_crypt_copy_dnode_bonus`.
-That is inside OpenZFS, and didn't recur in 19 runs. The test is unchanged. An oops now ends the machine, where it took an hour to time out.
+That is inside OpenZFS, and didn't recur in 19 runs. An oops now ends the machine, where it took an hour to time out.
+
+It came again, with the same stack. It matches [a race that OpenZFS mended in April 2024](https://github.com/openzfs/zfs/pull/16104): a block of dnodes is decrypted while it is being written.
+Presumably the writer is the count of users' space, which the first writable mount after a raw receive starts. On 2.1 the test now leaves out the encrypted shelter's round trip through `zfs send`.
+The plain one's stays there, and 2.3 has both. Mounting read-only first might avoid the race in the product; that wasn't tried, since the crash is too rare to show a cure.
 
 ## A lock that outlived its daemon
 

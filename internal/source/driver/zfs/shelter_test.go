@@ -36,9 +36,12 @@ func TestTheShelterOutlastsTheSourcesDirectory(t *testing.T) {
 		state := strings.Fields(s.shell("zfs list -Ho name,encryption,mounted -r $P | grep /.farsnap-"))
 		require.Equal(t, options == "", state[1] == "off")
 		require.Equal(t, "no", state[2])
-		s.shell("S=" + state[0] + "; zfs snapshot $S@backup; zfs send -Rw $S@backup >/tmp/shelter; zfs destroy -r $S; zfs receive $S </tmp/shelter; zfs destroy $S@backup")
-		if _, key, encrypted := strings.Cut(options, "keylocation="); encrypted {
-			s.shell("zfs load-key -L " + key + " " + state[0])
+		// OpenZFS 2.1 can crash the kernel at the first mount of an encrypted dataset that was received raw: see journal/flaky-tests.md.
+		if options == "" || !strings.HasPrefix(s.shell("cat "+versionFile), "2.1.") {
+			s.shell("S=" + state[0] + "; zfs snapshot $S@backup; zfs send -Rw $S@backup >/tmp/shelter; zfs destroy -r $S; zfs receive $S </tmp/shelter; zfs destroy $S@backup")
+			if _, key, encrypted := strings.Cut(options, "keylocation="); encrypted {
+				s.shell("zfs load-key -L " + key + " " + state[0])
+			}
 		}
 		require.NoError(t, with(true, func(string) error { return nil }), "it was restored")
 		require.NoError(t, with(false, func(file string) error {
