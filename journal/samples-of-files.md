@@ -2,7 +2,7 @@
 
 **Problem.** Eight workers that read the first 5 MiB of the same files moved more than at e58bbfc4, and [the feed](crowds.md) was the suspect.
 
-It wasn't the feed: the runs that took most from it moved least. Each view may waste as much as it reads, and eight spend that on different files.
+It wasn't the feed: a run that took nothing from it moved 315 MiB, and the one that took most 303. Each view may waste as much as it reads, and eight spend that on different files.
 The waste itself was that a run from a file's start never learned where such runs end, as other parts do.
 
 Now two in a row that were left at about the same place end the next one's read-ahead there (`prefetch/heads.go`). A job that reads on waits once, and has its full windows again.
