@@ -28,7 +28,7 @@ func orderedEpoch(r *run, rate string) {
 		{"shards", writeDataFiles(top, "shards", shards, shardBytes), 1, false},
 		{"ordered_shards", writeDataFiles(top, "ordered", shards, shardBytes), 1, true},
 	}
-	s := r.up("directory:"+r.path("source/*"), "--copies=2", "--workers=1", "--store-capacity=2GB", "--rate="+rate)
+	s := r.up("directory:"+r.path("source/*"), "--copies=2", "--workers=1", "--store-capacity=800MB", "--rate="+rate)
 	at := s.mount()
 	for _, set := range sets {
 		files, before := set.files, s.cpu()

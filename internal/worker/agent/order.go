@@ -194,7 +194,7 @@ func (g *givenOrder) receive(stream pb.Warmer_OrderServer, spool *warm.Spool) (w
 
 // Order gives a view the list of what its job will read, and returns once the agent has all of it.
 func Order(ctx context.Context, cfg *config.Config, targets *warm.Targets, sourcePath string) (r warm.Report, err error) {
-	part, err := targets.Next()
+	part, err := warm.NextUntil(ctx, targets.Next)
 	if err != nil {
 		return r, err
 	}
@@ -213,7 +213,7 @@ func Order(ctx context.Context, cfg *config.Config, targets *warm.Targets, sourc
 	}
 	_ = stream.Send(&pb.WarmOrder{View: id, SourcePath: []byte(sourcePath)}) // CloseAndRecv tells why a Send has failed.
 	for err == nil && stream.Send(&pb.WarmOrder{Targets: part}) == nil {
-		part, err = targets.Next()
+		part, err = warm.NextUntil(ctx, targets.Next)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return r, err

@@ -137,7 +137,7 @@ func (t *Task) count(ctx context.Context, verb pb.WarmVerb, totals *tally, parts
 // one stops the task before anything is done. What comes with io.EOF is the last.
 func (t *Task) selectNext(ctx context.Context, totals *tally) (all []selection, err error) {
 	for len(all) < maxArguments {
-		targets, err := t.next(ctx)
+		targets, err := NextUntil(ctx, t.Next)
 		if err != nil {
 			return all, err
 		}
@@ -149,13 +149,13 @@ func (t *Task) selectNext(ctx context.Context, totals *tally) (all []selection, 
 	return nil, errors.New("there are too many arguments; give a list with --from")
 }
 
-// next gives up on Next, which may be reading a terminal, when ctx ends.
-func (t *Task) next(ctx context.Context) ([]*pb.WarmTarget, error) {
+// NextUntil gives up on next, which may be reading a terminal, when ctx ends.
+func NextUntil(ctx context.Context, next func() ([]*pb.WarmTarget, error)) ([]*pb.WarmTarget, error) {
 	var targets []*pb.WarmTarget
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		targets, err = t.Next()
+		targets, err = next()
 		done <- err
 	}()
 	select {
