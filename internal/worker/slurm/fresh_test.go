@@ -124,6 +124,7 @@ func TestAFreshJobPassesOverACopyThatMayHaveBegun(t *testing.T) {
 	r := newRig(t, "")
 	j := r.submit(t, "cat $DATA/version", "--farsnap-fresh", "--farsnap-warm=project")
 	j.awaitField("comment", "waits for the one after next")
+	r.Run("source", "snapshot") // The source has then looked at the site since the request.
 	r.snapshot(t)
 	j.awaitState("PENDING")
 	newest := r.snapshot(t)
