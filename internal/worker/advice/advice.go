@@ -122,11 +122,16 @@ func (w *Watcher) noteStall(cause *pb.Problem, now time.Time) {
 	}
 }
 
+// coldStall returns the job's waits for the source, and whether they are worth a word.
+func (w *Watcher) coldStall(now view.Stats, elapsed time.Duration) (cold time.Duration, waits int64, notable bool) {
+	// Parallel readers' waits overlap.
+	cold, waits = min(now.ColdWait-w.before.ColdWait, elapsed), now.ColdWaits-w.before.ColdWaits
+	return cold, waits, waits >= notableWaits && cold >= notableCold && cold.Seconds() >= notableColdShare*elapsed.Seconds()
+}
+
 // noteCold names look-ahead, once, to a job that would gain from it.
 func (w *Watcher) noteCold(now view.Stats, elapsed time.Duration) {
-	// Parallel readers' waits overlap.
-	cold, waits := min(now.ColdWait-w.before.ColdWait, elapsed), now.ColdWaits-w.before.ColdWaits
-	if !w.hinted && !now.LookAhead && waits >= notableWaits && cold >= notableCold && cold.Seconds() >= notableColdShare*elapsed.Seconds() {
+	if cold, waits, notable := w.coldStall(now, elapsed); notable && !w.hinted && !now.LookAhead {
 		w.hinted = true
 		fmt.Fprintf(w.out, "farsnap: this job stalled on %d cold opens and reads, for up to %v of its %v; %s fetches neighbouring files in advance\n",
 			waits, cold.Round(100*time.Millisecond), elapsed.Round(100*time.Millisecond), w.flag)

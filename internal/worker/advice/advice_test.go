@@ -77,7 +77,8 @@ func TestAJobHearsOnceWhatItsDataSetWouldCost(t *testing.T) {
 		"about 21m20s at this pace; `farsnap warm /data/train` .* --look-ahead .* 15 GiB on the link and in the stores, about 13s at 10 Gbit/s": {
 			Path: "data/train", Files: 160_000, Bytes: 16e9, ColdBytes: 16e9, RoomBytes: 1e12,
 		},
-		`at least 9 files.*farsnap estimate \$'/-a b\\x27\\n'`:          {Path: "-a b'\n", Files: 9, Partial: true},
+		`at least 9000 files.*farsnap estimate \$'/-a b\\x27\\n'`:       {Path: "-a b'\n", Files: 9000, Partial: true},
+		"stalled on 250 cold opens":                                     {Files: notableFiles - 1},
 		"15 GiB that is cold doesn't fit in the 954 MiB.*farsnap order": {Files: 160_000, Bytes: 16e9, ColdBytes: 16e9, RoomBytes: 1e9},
 	} {
 		said := play(t, 4*time.Second, func(age time.Duration) (view.Stats, *pb.Problem) {

@@ -13,6 +13,8 @@ import (
 const (
 	// usualRate is 10 Gbit/s. A worker doesn't know what the link could carry.
 	usualRate = config.Rate(1_250_000_000)
+	// Fewer files than notableFiles cost a minute at most, and noteCold's hint will do.
+	notableFiles = 1000
 	// maxNamed bounds what one job hears of its data sets.
 	maxNamed = 4
 )
@@ -20,7 +22,7 @@ const (
 // noteDataSet tells a job that waits for a data set file by file what would fetch that, and what it would cost.
 func (w *Watcher) noteDataSet(elapsed time.Duration) {
 	set := w.last.DataSet
-	if set == nil || w.sum.coldWaits < notableWaits { // An earlier job of the view may have found it.
+	if _, _, notable := w.coldStall(w.last, elapsed); !notable || set == nil || set.Files < notableFiles {
 		return
 	}
 	key := view.DataSet{Path: set.Path, Partial: set.Partial}
@@ -47,7 +49,7 @@ func (w *Watcher) noteDataSet(elapsed time.Duration) {
 		remedy = fmt.Sprintf("all would take about %v at this pace; %s: that is %v on the link and in the stores, about %v at %v",
 			roughly(waits), remedy, config.Size(set.ColdBytes), roughly(cold/float64(usualRate)), usualRate)
 	}
-	fmt.Fprintf(w.out, "farsnap: this job waits a round trip for each file that it opens in %s (%s); %s\n", dir, size, remedy)
+	fmt.Fprintf(w.out, "farsnap: this job waits a round trip for each file that it opens in %s, where it seems to want %s; %s\n", dir, size, remedy)
 }
 
 func roughly(seconds float64) string {
