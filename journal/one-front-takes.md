@@ -32,6 +32,8 @@ The bytes include the data that ready workers' look-ahead took.
 With 60 mounts on 32 cores, Similar took 50.5 s beside a plain burst of 18.3, and a mount 13.1 CPU-s against 6.4. At b31120cc, on a noisier host, it took 55.1 beside 23.9, and 12.6 against 8.6. Mixed took 43.1 there.
 So **Similar went from 2.8 to 2.3 times the plain burst, and misses the target of 1.5**. Its first job was ready only at 42.8 s, against 20.2 before. We have no timeline of that run.
 
+A slow front now keeps its region for a while. With ten mounts and `--fault slow:front`, the job p99 was 3.9, 5.3, 6.7 and 4.9 s, against 2.6, 5.5, 6.4 and 4.7 at 4464d678. With a killed front it was 2.8 against 3.7.
+
 ## What stands in the way
 
 - **Most of the gap is Mixed's.** Each program needs a taker, and jobs end at different times, so ready workers stream while the others start. In a run of 40 mounts they pulled most of its 10 GB, and the stores, source and link then had two thirds of the CPU.
