@@ -79,11 +79,12 @@ func (f *filling) run() {
 func (f *filling) answer(m prefetch.Miss) {
 	v := f.view
 	around := v.regionsAround(m.Dir)
-	if !m.Long && f.guide.follow.taken(around) {
+	// A follower needs the changed files itself, since its list brings the old ones.
+	if !m.Long && m.Since == 0 && f.guide.follow.taken(around) {
 		if !m.Cold {
 			return
 		}
-		m.Following, m.Since = true, 0 // Its budget may yet help the plan.
+		m.Following = true // Its budget may yet help the plan.
 	}
 	f.Lock()
 	unmeasured := f.Credit(m, around)
@@ -98,7 +99,7 @@ func (f *filling) answer(m prefetch.Miss) {
 	f.Unlock()
 	if chosen {
 		v.background.Go(func() {
-			if !fill.HydrateOnly {
+			if !fill.HydrateOnly && fill.Since == 0 {
 				f.guide.follow.takes(fill.Dir)
 			}
 			if !fill.HydrateOnly || fill.Long {
@@ -184,16 +185,16 @@ func (f *filling) takeHydrated(fill selection.Fill, account prefetch.Account) bo
 		chosen.Add(e, f.hasOpened(e.Stub()))
 		return true
 	})
-	return f.newBatcher(site.Ask{HydratedOnly: true}, account).run(f.lacking(fill.Dir, chosen.Blocks()))
+	return f.newBatcher(site.Ask{HydratedOnly: true}, account).run(f.lacking(fill, chosen.Blocks()))
 }
 
 // lacking leaves out the blocks that this machine has, and the start of each file that the job has opened.
 // It ends if the region proves to be another front's.
-func (f *filling) lacking(dir tree.Ino, ids iter.Seq[block.ID]) iter.Seq[block.ID] {
-	around := f.view.ancestors(dir)
+func (f *filling) lacking(fill selection.Fill, ids iter.Seq[block.ID]) iter.Seq[block.ID] {
+	around := f.view.ancestors(fill.Dir)
 	return func(yield func(block.ID) bool) {
 		for id := range ids {
-			if f.guide.follow.taken(around) {
+			if fill.Since == 0 && f.guide.follow.taken(around) {
 				return
 			}
 			there := f.view.host.hasLocal(id) || id.Index == 0 && f.hasOpened(id.Stub)

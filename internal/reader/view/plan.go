@@ -93,7 +93,7 @@ func (a *asking) take(running context.Context) bool {
 	led, leads := follow.isFront(), func() bool { return follow.Front() }
 	b := a.newBatcher(site.Ask{HydratedOnly: true}, unpaid)
 	for ids := a.nextLanded(); ids != nil; ids = a.nextLanded() {
-		for next := range b.batches(a.lacking(a.fill.Dir, slices.Values(ids))) {
+		for next := range b.batches(a.lacking(a.fill, slices.Values(ids))) {
 			overtaken := led && !follow.isFront() && !follow.Await(running, leads)
 			if overtaken || !b.bringWhenRoom(next) {
 				return b.finish()
