@@ -20,69 +20,78 @@ import (
 )
 
 const (
-	// Small is the length up to which a buffer that may be kept belongs to the collector, and has no count.
+	// Small is the length up to which a buffer from New belongs to the collector, and has no count.
 	Small = 4 * step
-	// Caches keep frames, so the sizes from Small to a little over a block's are only a step apart.
+	// Caches keep frames, so New's sizes are only a step apart, up to a little over a block's.
 	step, longest = 8 << 10, 272 << 10
-	tiers         = 26
 )
 
-// Pool is a mem.BufferPool whose buffers keep their old contents. Those over Small begin at a page, as all of Go's
-// large objects do. gRPC's default pool zeroes a whole MiB for every message over 32 KiB.
-var Pool pool
+// Pool is for memory that soon comes back. Its buffers keep their old contents, and those over Small begin at a page,
+// as all of Go's large objects do. gRPC's default pool zeroes a whole MiB for every message over 32 KiB.
+var Pool tiers
 
-// pool has a class for each step, and for other lengths one of a little over each power of two, so that a round size and its header fit.
-type pool [tiers + longest/step + 1]sync.Pool
+// tiers is a mem.BufferPool. Tier i holds buffers of a little over 2^i bytes, so that a round size and its header fit.
+type tiers [26]sync.Pool
 
-func classOf(length int) (class, size int) {
-	if length > Small && length <= longest {
-		steps := (length + step - 1) / step
-		return tiers + steps, steps * step
-	}
+func tierSize(tier int) int { return 1<<tier + 1<<tier/16 }
+
+func (p *tiers) Get(length int) *[]byte {
 	tier := bits.Len(uint(length|1)) - 1
 	if length > tierSize(tier) {
 		tier++
 	}
-	if size = tierSize(tier); tier >= tiers {
-		return -1, length
-	} else if size > Small && size <= longest {
-		return classOf(size)
+	if tier >= len(p) {
+		return new(make([]byte, length))
 	}
-	return tier, size
+	if buffer := reuse(&p[tier], length); buffer != nil {
+		return buffer
+	}
+	return new(make([]byte, length, tierSize(tier)))
 }
 
-func tierSize(tier int) int { return 1<<tier + 1<<tier/16 }
+func (p *tiers) Put(buffer *[]byte) {
+	if tier := bits.Len(uint(cap(*buffer)|1)) - 1; tier < len(p) && cap(*buffer) == tierSize(tier) {
+		spoil(*buffer)
+		p[tier].Put(buffer)
+	}
+}
 
-func (p *pool) Get(length int) *[]byte {
-	class, size := classOf(length)
-	if class >= 0 {
-		if buffer, ok := p[class].Get().(*[]byte); ok {
-			*buffer = (*buffer)[:length]
-			return buffer
-		}
+// kept is New's pool. Its buffers are filled to their ends, and Pool's often aren't.
+var kept steps
+
+type steps [longest/step + 1]sync.Pool
+
+func (p *steps) Get(length int) *[]byte {
+	count := (length + step - 1) / step
+	if buffer := reuse(&p[count], length); buffer != nil {
+		return buffer
 	}
-	fresh := make([]byte, length, size)
-	if length > Small {
-		goruntime.Populate(fresh)
-	}
+	fresh := make([]byte, length, count*step)
+	goruntime.Populate(fresh)
 	return &fresh
 }
 
-func (p *pool) Put(buffer *[]byte) {
-	if class, size := classOf(cap(*buffer)); class >= 0 && size == cap(*buffer) {
-		spoil(*buffer)
-		p[class].Put(buffer)
+func (p *steps) Put(buffer *[]byte) {
+	spoil(*buffer)
+	p[cap(*buffer)/step].Put(buffer)
+}
+
+func reuse(pool *sync.Pool, length int) *[]byte {
+	buffer, ok := pool.Get().(*[]byte)
+	if ok {
+		*buffer = (*buffer)[:length]
 	}
+	return buffer
 }
 
 // New returns a buffer that wastes little memory if it is kept, and its bytes, which the caller fills before it shares them.
 func New(length int) (mem.Buffer, []byte) {
-	if length <= Small {
+	if length <= Small || length > longest {
 		data := make([]byte, length)
 		return mem.SliceBuffer(data), data
 	}
-	data := Pool.Get(length)
-	return mem.NewBuffer(data, &Pool), *data
+	data := kept.Get(length)
+	return mem.NewBuffer(data, &kept), *data
 }
 
 // Copy returns a New buffer with those bytes.

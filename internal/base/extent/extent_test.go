@@ -1,32 +1,32 @@
 package extent
 
 import (
+	"bytes"
 	"testing"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestEveryLengthHasAClassThatTakesItsBufferBack(t *testing.T) {
-	sizes := map[int]int{}
-	for length := 0; length < 40<<20; length += 1 + length/100 {
-		class, size := classOf(length)
-		require.GreaterOrEqual(t, size, length)
-		if length > Small && length <= longest {
-			require.Less(t, size-length, step)
+func TestABufferWastesLittleAndALargeOneBeginsAtAPage(t *testing.T) {
+	for length := 1; length < 2*longest; length += 1 + length/20 {
+		buffer, data := New(length)
+		require.Len(t, data, length)
+		require.Less(t, Size(buffer), int64(length+step))
+		if length > Small {
+			require.Zero(t, uintptr(unsafe.Pointer(&data[0]))%4096)
 		}
-		if class >= 0 {
-			again, _ := classOf(size)
-			require.Equal(t, class, again, "%d bytes", length)
-			require.Contains(t, []int{0, size}, sizes[class], "%d bytes", length)
-			sizes[class] = size
-		}
+		buffer.Free()
 	}
 }
 
-func TestLargeBuffersBeginAtAPage(t *testing.T) {
-	for length := Small + 1; length <= longest; length += step {
-		_, data := New(length)
-		require.Zero(t, uintptr(unsafe.Pointer(&data[0]))%4096)
+func TestAKeptBufferIsNotGivenOutAgain(t *testing.T) {
+	want := bytes.Repeat([]byte{1}, 2*Small)
+	buffer := Copy(want)
+	buffer.Ref()
+	buffer.Free()
+	for range 10 {
+		Copy(make([]byte, len(want))).Free()
 	}
+	require.True(t, bytes.Equal(want, buffer.ReadOnlyData()))
 }
