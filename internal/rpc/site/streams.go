@@ -21,6 +21,8 @@ const (
 	sharedBurst = 16 << 20
 	// maxDirect bounds the direct calls to one store. A stream has several under way.
 	maxDirect = 32
+	// Bulk takes one only below maxBulk. A whole crowd calls it at once, and each connection costs the store a handshake.
+	maxBulk = 8
 )
 
 // streams moves the calls of fast streams and fills to direct connections, which cost both ends less CPU.
@@ -69,7 +71,7 @@ func (p *Peer) Bulk() (_ grpc.ClientConnInterface, done func(bytes int)) {
 	p.site.repeats.earn()
 	s := &p.streams
 	if s.shared.Tokens() <= 0 {
-		if s.calls.Add(1) <= maxDirect {
+		if s.calls.Add(1) <= maxBulk {
 			return s.direct, func(int) { s.give() }
 		}
 		s.give()
