@@ -43,7 +43,7 @@ func TestAStarvedSiteIsAskedNothingTwice(t *testing.T) {
 			delay(s.hosts, time.Second)
 			delay(s.hosts[:1], lag)
 			read()
-			assertAllOnce(t, s.asked)
+			assertAllOnce(t, s.askedSoFar())
 			time.Sleep(5 * lag) // for the pings
 		}
 

@@ -27,7 +27,7 @@ func TestABusyOwnerIsRelievedAndStillHearsOfTheJob(t *testing.T) {
 			defer s.mu.Unlock()
 			return len(s.jobs[0])+len(s.jobs[1])+len(s.jobs[2])+len(s.jobs[3]) >= len(delivered)
 		}, 45*time.Second, 5*time.Millisecond)
-		assertAllOnce(t, s.asked)
+		assertAllOnce(t, s.askedSoFar())
 		assert.NotEmpty(t, s.relieved)
 		for store, ids := range s.jobs {
 			for _, id := range ids {

@@ -38,7 +38,7 @@ func TestWhenMostStoresFallSilentNothingIsAskedTwice(t *testing.T) {
 				time.AfterFunc(3*silenceTimeout, h.pause())
 			}
 			s.timed(t, ask, ids)
-			assertAllOnce(t, s.asked)
+			assertAllOnce(t, s.askedSoFar())
 		})
 	}
 }
@@ -61,7 +61,7 @@ func TestPrefetchOutwaitsASilenceButNotALoss(t *testing.T) {
 		ids := s.start(n)
 		time.AfterFunc(2*silenceTimeout, s.hosts[0].pause())
 		s.timed(t, prefetchAsk, ids)
-		assertAllOnce(t, s.asked)
+		assertAllOnce(t, s.askedSoFar())
 
 		time.Sleep(2 * listenLinger)
 		s.hosts[0].pause()
@@ -95,7 +95,7 @@ func TestLateCallsAreRepeatedOnlyWithinTheBudget(t *testing.T) {
 			reads.Wait()
 		}
 		firsts, calls := rounds*len(ids), 0
-		for _, asked := range s.asked {
+		for _, asked := range s.askedSoFar() {
 			calls += asked
 		}
 		assert.Greater(t, calls, firsts)
@@ -113,7 +113,7 @@ func TestAColdStreamSoonStopsAskingSecondHolders(t *testing.T) {
 				p.latency.nanos.Store(int64(time.Second))
 			}
 			s.timed(t, streamAsk, ids[i:i+1])
-			calls += s.asked[ids[i]]
+			calls += s.askedSoFar()[ids[i]]
 		}
 		assert.Greater(t, calls, len(ids))
 		assert.LessOrEqual(t, calls, len(ids)+len(ids)/repeatEvery+reliefBurst)

@@ -62,6 +62,13 @@ type script struct {
 	passed   int                // blocks whose owner was said to be passed over
 }
 
+// askedSoFar takes the lock, since a call that has lost to its hedge may still be at work.
+func (s *script) askedSoFar() map[block.ID]int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.asked)
+}
+
 type scriptedStore struct {
 	pb.UnimplementedStoreServer
 	*script
@@ -268,7 +275,7 @@ func TestAHedgeFetchesNothing(t *testing.T) {
 		require.NoError(t, err)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.asked))))
+		assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.askedSoFar()))))
 		assert.Zero(t, s.strays)
 	})
 }
@@ -318,7 +325,7 @@ func TestABusyLinkIsNoFailure(t *testing.T) {
 		s := &script{cold: true, link: 2 * stuckSlack, busy: 100 * time.Millisecond}
 		_, delivered := s.read(n, waitedAsk)
 		assertAllOnce(t, delivered)
-		assertAllOnce(t, s.asked)
+		assertAllOnce(t, s.askedSoFar())
 	})
 }
 
@@ -328,7 +335,7 @@ func TestNothingIsAskedTwiceWhenAllStoresAreBusy(t *testing.T) {
 		s := &script{delay: time.Second}
 		_, delivered := s.read(n, Ask{Class: pb.Class_CLASS_WAITED, HydratedOnly: true})
 		assertAllOnce(t, delivered)
-		assertAllOnce(t, s.asked)
+		assertAllOnce(t, s.askedSoFar())
 	})
 }
 
