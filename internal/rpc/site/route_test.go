@@ -275,7 +275,7 @@ func TestAHedgeFetchesNothing(t *testing.T) {
 		require.NoError(t, err)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.askedSoFar()))))
+		assert.Equal(t, 2, slices.Max(slices.Collect(maps.Values(s.asked))))
 		assert.Zero(t, s.strays)
 	})
 }
