@@ -243,3 +243,26 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+// timedHandshake tells how long gRPC allows for one.
+type timedHandshake struct {
+	credentials.TransportCredentials
+	deadlines chan time.Time
+}
+
+func (h timedHandshake) ClientHandshake(ctx context.Context, _ string, _ net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	deadline, _ := ctx.Deadline()
+	h.deadlines <- deadline
+	<-ctx.Done()
+	return nil, nil, ctx.Err()
+}
+
+func TestALocalServerMayBeSlowToShakeHands(t *testing.T) {
+	site, address, _ := serve(t)
+	handshake := timedHandshake{insecure.NewCredentials(), make(chan time.Time, 1)}
+	conn, err := site.Identity(pki.Worker).Dial(address, pki.Store, append(wire.Local(address), grpc.WithTransportCredentials(handshake))...)
+	require.NoError(t, err)
+	defer conn.Close()
+	conn.Connect()
+	assert.Greater(t, time.Until(<-handshake.deadlines), 24*time.Hour)
+}

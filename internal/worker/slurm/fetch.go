@@ -59,7 +59,13 @@ type madeRule struct {
 	uid      uint32
 	firstJob uint64    // that needs it; 0 if none does
 	made     time.Time // by this sweep, which has then seen its paths; otherwise zero
-	lack     error     // some of those name nothing
+	lack     error     // some of those name nothing, and are left out
+	seenIn   uint64    // the newest snapshot just before that
+}
+
+// servesIn reports whether another job can do with the rule. A later snapshot may have the paths that it lacks.
+func (r *madeRule) servesIn(snapshot uint64) bool {
+	return r != nil && !r.made.IsZero() && (r.lack == nil || r.seenIn == snapshot)
 }
 
 func newLine() line {
@@ -195,7 +201,8 @@ func (t *tender) admit(ctx context.Context, job *tended, user *local.Caller, pat
 		t.line.jobs[job], rule = true, t.line.rules[key]
 		job.tried, job.triedAt = t.line.roomOf(job.uid), time.Now()
 	})
-	if report, _, err := t.hear(ctx, job, true); err != nil || report != nil && rule != nil && !rule.made.IsZero() {
+	heard, snapshot, err := t.hear(ctx, job, true)
+	if err != nil || heard != nil && rule.servesIn(snapshot) {
 		return rule, err
 	}
 	report, err := agent.KeepAs(ctx, t.cfg, user, job.input.Name, paths)
@@ -204,7 +211,7 @@ func (t *tender) admit(ctx context.Context, job *tended, user *local.Caller, pat
 	} else if err != nil {
 		return nil, err
 	}
-	if rule = (&madeRule{uid: job.uid, firstJob: job.leader, made: time.Now()}); report.BadLines > 0 {
+	if rule = (&madeRule{uid: job.uid, firstJob: job.leader, made: time.Now(), seenIn: snapshot}); report.BadLines > 0 {
 		rule.lack = errors.New(strings.Join(report.FirstBadLines, "; "))
 	}
 	t.mu.Update(func() { t.line.rules[key] = rule })

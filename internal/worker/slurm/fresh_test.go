@@ -122,7 +122,7 @@ func TestAFreshJobPassesOverACopyThatMayHaveBegun(t *testing.T) {
 		return
 	}
 	r := newRig(t, "")
-	j := r.submit(t, "cat $DATA/version", "--farsnap-fresh", "--farsnap-warm=project")
+	j := r.submit(t, "cat $DATA/version; GATE", "--farsnap-fresh", "--farsnap-warm=project") // One that has ended takes no mark.
 	j.awaitField("comment", "waits for the one after next")
 	r.Run("source", "snapshot") // The source has then looked at the site since the request.
 	r.snapshot(t)
@@ -130,4 +130,5 @@ func TestAFreshJobPassesOverACopyThatMayHaveBegun(t *testing.T) {
 	newest := r.snapshot(t)
 	j.awaitLines(newest)
 	j.awaitField("admin_comment", "farsnap:fresh=3,farsnap:warmed")
+	j.open()
 }

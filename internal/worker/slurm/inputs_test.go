@@ -26,7 +26,7 @@ func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
 	first := r.submit(t, "#SBATCH --hold --farsnap-warm=cold\n#SBATCH --farsnap-warm="+r.at+"/project\necho ran")
 	second := r.submit(t, "echo ran", "--hold", "--farsnap-warm=version", "--array=1-2")
 	closed := r.submit(t, "echo ran", "--hold", "--farsnap-warm=private/inner")
-	stopped := r.submit(t, "echo ran", "--hold", "--farsnap-warm=version")
+	stopped := r.submit(t, "echo ran", "--hold", "--farsnap-warm=cold") // So the sweep can't release it before root holds it.
 	ok(t, r.as(t, root, "scontrol", "hold", stopped.id))
 
 	// Another user's later job shows that the sweep has seen these. Alice's second needs nothing, so it waits for no turn.
@@ -113,6 +113,54 @@ func TestInputsHaveTheirRoomUntilTheirJobsEnd(t *testing.T) {
 	require.NoError(t, r.Kill("source"))
 	pinned.open()
 	await(t, "the older pin's input", func() bool { return strings.HasSuffix(pinned.log(), old+"\n") })
+}
+
+func TestNothingInSlurmsRecordKeepsAJobHeld(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t, "")
+	r.stopSweep()
+	comment := strings.Repeat("x", 1020)
+	wordy := r.submit(t, "true", "--farsnap-fresh=1ms", "--comment="+comment)
+	array := r.submit(t, "GATE", "--hold", "--farsnap-warm=cold", "--array=1-2")
+	ok(t, r.as(t, alice, "scontrol", "update", "JobId="+array.id+"_1", "TimeLimit=5")) // It gets a record of its own.
+	ok(t, r.as(t, alice, "scancel", array.id+"_1"))
+	r.startSweep(t)
+
+	wordy.awaitState("FAILED")
+	assert.Contains(t, wordy.log(), "no fresh snapshot came in time")
+	assert.Equal(t, comment, wordy.field("comment"))
+	array.awaitField("admin_comment", "farsnap:warmed")
+	array.open()
+	assert.NotContains(t, read(r.dir+"/sweep.log"), "already finished", "the cancelled task cost the other a second try")
+}
+
+func TestALaterJobGetsTheInputThatAnEarlierOneLacked(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRigWithLifetime(t, "", time.Hour)
+	r.stopSweep()
+	r.startSweep(t, "--held-for=0s")
+	start := func() *job {
+		j := r.submit(t, "echo begun; GATE", "--hold", "--farsnap-warm=cold", "--farsnap-warm=late")
+		await(t, "the start of job "+j.id, func() bool { return strings.Contains(j.log(), "begun") })
+		return j
+	}
+	first := start()
+	assert.Contains(t, first.field("admin_comment"), "farsnap:cold")
+	write(t, r.sources+"/next/late", "here")
+	r.snapshot(t)
+	second := start()
+	assert.NotContains(t, second.field("admin_comment"), "farsnap:cold")
+
+	// Their rule lapses however they come to be held.
+	ok(t, r.as(t, root, "scontrol", "requeuehold", first.id))
+	ok(t, r.as(t, root, "scontrol", "requeuehold", "State=SpecialExit", second.id))
+	await(t, "the lapse of the rule", func() bool {
+		return !strings.Contains(ok(t, r.as(t, alice, "farsnap", "keep", "--list")), "slurm-inputs/")
+	})
 }
 
 func TestWaitingWarmsHoldUpNoOtherUser(t *testing.T) {

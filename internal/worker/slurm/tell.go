@@ -17,12 +17,23 @@ func (j *tended) do(ctx context.Context, commands func(id string) error) error {
 	return commands(fmt.Sprint(j.leader))
 }
 
+// finishedTasks is how scontrol ends when it has changed all of a job that is still in the queue.
+var finishedTasks = regexp.MustCompile(`\): (Job has already finished for job \d+|(\S+: (No error|Job has already finished) ?)+)$`)
+
+// change is do for commands that alter the job. An array's tasks that have ended refuse those, and the others don't.
+func (j *tended) change(ctx context.Context, commands func(id string) error) error {
+	if err := j.do(ctx, commands); err != nil && !finishedTasks.MatchString(err.Error()) {
+		return err
+	}
+	return nil
+}
+
 func (j *tended) mark(ctx context.Context, mark string) error {
-	return j.do(ctx, func(id string) error { return addComment(ctx, id, queued{handle: id}, mark) })
+	return j.change(ctx, func(id string) error { return addComment(ctx, id, queued{handle: id}, mark) })
 }
 
 func (j *tended) release(ctx context.Context) error {
-	return j.do(ctx, func(id string) error {
+	return j.change(ctx, func(id string) error {
 		records, err := command(ctx, "squeue", "--all", "--local", "--noheader", "--jobs="+id, "--Format=SubmitTime: ,LastSchedEval: ,RestartCnt: ,Reason: ")
 		if err == nil && hasOnlyItsFirstHold(records) {
 			_, err = command(ctx, "scontrol", "release", id)
@@ -34,13 +45,16 @@ func (j *tended) release(ctx context.Context) error {
 // toldText is farsnap's part of a job's Comment. It follows the user's own.
 var toldText = regexp.MustCompile(`(?s) ?\[farsnap: (.*)\]$`)
 
-// tell puts a text in the job's Comment, in place of the last. An empty one leaves the Comment as the user wrote it.
+// maxCommentBytes is Slurm's limit.
+const maxCommentBytes = 1024
+
+// tell puts a text in the job's Comment, in place of the last. One that is empty, or has no room, leaves the Comment as the user wrote it.
 func (j *tended) tell(ctx context.Context, text string) error {
-	return j.do(ctx, func(id string) error {
+	return j.change(ctx, func(id string) error {
 		old, err := readComment(ctx, id)
 		comment := toldText.ReplaceAllString(old, "")
-		if text != "" {
-			comment = strings.TrimPrefix(comment+" [farsnap: "+text+"]", " ")
+		if told := strings.TrimPrefix(comment+" [farsnap: "+text+"]", " "); text != "" && len(told) <= maxCommentBytes {
+			comment = told
 		}
 		if err == nil && comment != old {
 			_, err = command(ctx, "scontrol", "update", "JobId="+id, "Comment="+comment)

@@ -110,8 +110,9 @@ func needsTending(env map[string]string) bool {
 // isUnstarted is true of an array while any of its tasks is.
 func (job queued) isUnstarted() bool { return job.state == "PENDING" && job.restarts == 0 }
 
+// isHeld goes by the priority, since a hold that comes with a requeue has a reason of its own.
 func (job queued) isHeld() bool {
-	return job.state == "PENDING" && (strings.HasPrefix(job.reason, "JobHeld") || job.reason == "DependencyNeverSatisfied")
+	return job.state == "SPECIAL_EXIT" || job.state == "PENDING" && (job.priority == 0 || job.reason == "DependencyNeverSatisfied")
 }
 
 // inSlurmsOrder compares two jobs of one user.
