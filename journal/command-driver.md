@@ -124,7 +124,24 @@ Three quarters of the walk is in the kernel: `statx` 51%, since each new snapsho
 - 24 seeds of nine rounds, with a part of every other list dropped: each stale file was among the names told, no right snapshot was blamed, and each next snapshot was right with no scan.
 - No claim is made of any vendor's file system, since none was run.
 
+### A second independent test
+
+30 rounds of random changes gave no wrong answer, false alarm or scan. They took turns with the example's list, `path` records, `tree` records and a walk, with audits 3 s apart and ten kills of the source.
+A pin on the first snapshot kept its bytes, and one hold was left at the end. Under Slurm, [an ended step's wrong read is forgotten](bugs/ended-steps-wrong-read-is-forgotten.md).
+A list with the older snapshot's paths misses changes below a renamed directory. `conform` refuses it, and the protocol now says which paths are meant. If its output is closed, as by `head`, `conform` leaves its files and snapshots.
+
+That tester, who didn't write them, compared three scripts with their versions in e3046ce0. The aim is that an omission gives an error to the jobs that reach it, costs no other job anything, and is mended without a full scan.
+
+| Script | Reading |
+|---|---|
+| `omission-reaches-a-job` | Stricter on all three. The old one required a job that read nothing to fail, against that aim. It is looser in one way: a restart now starts its audit, which left `audit_interval` with no test. `regular-audit-mends-an-omission` has that, and checks that other files stay hydrated |
+| `finding-spares-right-snapshots` | Stricter: the wrong name must fail, and a right file in the directory above must read. It has no right file among the 1,500, which would fail |
+| `snapshot-is-wrong-throughout` | As strict about errors and mending, with a workload that still reaches the limit. It requires a right file to fail, so it checks the manual's limit, not the aim |
+
+**None holds the driver to "costs no other job anything", and the driver falls short of it.** On real processes, running jobs failed that had read only a right file in the wrong one's directory,
+or had shared a view with a job that looked there, or whose agent had restarted. So one wrong name at the top fails each running job that has opened a file from there. The manual states each case.
+
 ## Missing
 
 [The protocol](../docs/formats/command.md) lists the limits. Beyond those: a source of several machines;
-marks for unreadable directories; a place in `lab check`; and a test of a finding under Slurm.
+marks for unreadable directories; and a place in `lab check`.

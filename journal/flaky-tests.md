@@ -147,6 +147,10 @@ It came again, with the same stack. It matches [a race that OpenZFS mended in Ap
 Presumably the writer is the count of users' space, which the first writable mount after a raw receive starts. On 2.1 the test now leaves out the encrypted shelter's round trip through `zfs send`.
 The plain one's stays there, and 2.3 has both. Mounting read-only first might avoid the race in the product; that wasn't tried, since the crash is too rare to show a cure.
 
+A tester who didn't write that change read it without running it. It is looser only on 2.1, and only for the encrypted shelter. There it no longer checks that `zfs send -Rw` can send the shelter,
+or that the driver takes a received one for its own, mounts it with a loaded key, finds its file and destroys it. "It was restored" there only opens the same dataset again.
+No assertion changed, and CI runs the whole test on 2.3. The crash is avoided and not mended: a site on 2.1 can meet it, as the known issues say.
+
 ## A lock that outlived its daemon
 
 A child shares its parent's `flock` between `fork` and `exec`, so a killed daemon's lock can linger. `dirlock.Take` waits 2 s before it refuses. This was found by reading, after `TestEachStartIsJudgedAnew` failed once.
