@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"farsnap/internal/base/config"
@@ -25,13 +26,16 @@ const (
 	// One user's orders take up to maxOrderBytes of agent.dir. Past either limit, those that have been idle for longest end.
 	maxOrderBytes    = 2 << 30
 	maxOrdersPerUser = view.MaxOrders
+	// So many of them look lines up at once. All together would crowd other users' reads out of the agent.
+	maxLookingOrders = 2
 	// Orders leave free so much of that disk, or one part in spareDiskShare if that is less.
 	spareDisk, spareDiskShare = 1 << 30, 20
 )
 
 // orders are the lists that jobs have given, which lie in one directory.
 type orders struct {
-	dir string
+	dir   string
+	turns sync.Map // by user, a *semaphore.Weighted of maxLookingOrders
 
 	mu     sync.Mutex
 	byUser map[uint32][]*givenOrder
@@ -64,7 +68,9 @@ func (g *givenOrder) forgetLocked() {
 // newOrder takes over the spool, and a view in which to look its lines up. That is another than the mount's,
 // whose policies would take them for the job's.
 func (a *agent) newOrder(lookups *view.View, spool *warm.Spool) *givenOrder {
-	g := &givenOrder{Order: warm.NewOrder(a.site, lookups, spool), all: &a.orders, user: spool.Head.User.UID}
+	g := &givenOrder{all: &a.orders, user: spool.Head.User.UID}
+	turns, _ := a.orders.turns.LoadOrStore(g.user, semaphore.NewWeighted(maxLookingOrders))
+	g.Order = warm.NewOrder(a.site, lookups, spool, turns.(*semaphore.Weighted))
 	a.orders.mu.Lock()
 	defer a.orders.mu.Unlock()
 	a.orders.byUser[g.user] = append(a.orders.byUser[g.user], g)

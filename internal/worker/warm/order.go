@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"farsnap/internal/model/access"
 	"farsnap/internal/model/glob"
 	"farsnap/internal/model/tree"
@@ -29,16 +31,18 @@ type Order struct {
 	task  *Task
 	view  *view.View
 	spool *Spool
+	turns *semaphore.Weighted
 }
 
 // NewOrder looks lines up in v, which shows what the spool's view does, with its user's permissions. A path within the tree means v too.
-func NewOrder(s *site.Site, v *view.View, spool *Spool) *Order {
+// Files takes one of turns for each batch of lookups.
+func NewOrder(s *site.Site, v *view.View, spool *Spool, turns *semaphore.Weighted) *Order {
 	t := &Task{Site: s, May: spool.Head.User.May, SourcePath: string(spool.Head.SourcePath), views: map[string]*view.View{"": v, spool.Head.View: v}}
 	t.Open = func(context.Context, string) (*view.View, error) {
 		return nil, unopened{errOtherView}
 	}
 	t.sourcePath = askSourcePath(s.Context(), s, t.SourcePath)
-	return &Order{task: t, view: v, spool: spool}
+	return &Order{task: t, view: v, spool: spool, turns: turns}
 }
 
 // Check reports on the first lines. It fails if none of them names anything that the user may read.
@@ -72,6 +76,9 @@ func (o *Order) selectAll(ctx context.Context, targets []*pb.WarmTarget, totals 
 func (o *Order) Files(ctx context.Context, from int64) iter.Seq2[tree.Stub, tree.Holes] {
 	return func(yield func(tree.Stub, tree.Holes) bool) {
 		for batch := range o.batches(from) {
+			if o.turns.Acquire(ctx, 1) != nil {
+				return
+			}
 			good, err := o.selectAll(ctx, batch, &tally{})
 			if err != nil && len(batch) > 1 { // One line that can't be looked up loses no other.
 				for i := range batch {
@@ -79,6 +86,7 @@ func (o *Order) Files(ctx context.Context, from int64) iter.Seq2[tree.Stub, tree
 					good = append(good, one...)
 				}
 			}
+			o.turns.Release(1)
 			for _, s := range good {
 				if !o.expand(ctx, s, yield) {
 					return
