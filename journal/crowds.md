@@ -89,4 +89,5 @@ A store keeps recoded packs only in memory, so the first burst after a restart m
 ## Tests
 
 `TestAFileGetsAFeedOnlyOnceItIsPopular` went with its rule. The client's test of a feed now requires it of all ten readers. `feed-waits-for-holes.sh` and `partly-hydrated-feed.sh` read at once, or they would get no feed.
-The tracker's tests expect the fewer seats, and the deeper trees that follow from them.
+The tracker's tests expect the fewer seats, and the deeper trees that follow from them. Each limit is the depth that was measured, also for one seat a store, where the trees are flatter than they were.
+`feed-waits-for-holes.sh` held even without the guard in `mayFeed`, since a pack goes without its cold blocks after a second. So it also counts the bytes that cross the link, and requires a feed.

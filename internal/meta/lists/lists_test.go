@@ -305,7 +305,10 @@ func TestAnotherNodeServesAListAndCarriesOnWithIt(t *testing.T) {
 }
 
 func TestParentsComeEarlierAndShareTheChildren(t *testing.T) {
-	for _, size := range []struct{ workers, stores, depth int }{{60, 3, 6}, {375, 56, 9}, {2500, 256, 10}, {10_000, 56, 17}} {
+	for _, size := range []struct{ workers, stores, depth int }{
+		{60, 3, 4}, {375, 56, 7}, {2500, 256, 8}, {10_000, 56, 15},
+		{375, 56 * storesPerSeat, 3}, {2500, 256 * storesPerSeat, 3}, {10_000, 56 * storesPerSeat, 10}, // More seats make a flatter tree.
+	} {
 		tracker, now := newTracker(), time.Now()
 		depth, rank, children := map[string]int{}, map[string]int64{}, map[string]int{}
 		roots := 0
