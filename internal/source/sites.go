@@ -54,8 +54,8 @@ func (s *daemon) nameLocked(req *pb.SyncRequest) string {
 	return pb.SecondName(req.Destination, req.Site)
 }
 
-// callGap is longer than a destination takes from one call to the next.
-const callGap = time.Second
+// callGap is longer than a destination takes from one call to the next. After silentGap, even a starved one has called.
+const callGap, silentGap = time.Second, 3 * time.Second
 
 // outlasts reports whether a site has gone on calling beside the caller of that term, which then isn't that site with its state lost.
 func (c *contact) outlasts(term uint64) bool {
@@ -63,7 +63,7 @@ func (c *contact) outlasts(term uint64) bool {
 }
 
 // awaitNamesake keeps a caller without an id waiting until the site of its name has outlasted it, or fallen silent.
-// The caller can't take back what it is told of that site's pins.
+// The caller can't take back what it is told of that site's pins, so without either its call runs out, and the next waits on.
 func (s *daemon) awaitNamesake(ctx context.Context, req *pb.SyncRequest) {
 	var first *contact
 	s.mu.Update(func() {
@@ -71,11 +71,9 @@ func (s *daemon) awaitNamesake(ctx context.Context, req *pb.SyncRequest) {
 			first.rival, first.rivalSince = req.Term, time.Now()
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, 2*(pollLimit+callGap))
-	defer cancel()
 	for known := first == nil; !known && ctx.Err() == nil; {
 		known = s.mu.AwaitFor(ctx, callGap/4, func() bool {
-			return first.outlasts(req.Term) || first.open == 0 && time.Since(first.left) > callGap
+			return first.outlasts(req.Term) || first.open == 0 && time.Since(first.left) > silentGap
 		})
 	}
 }

@@ -15,6 +15,10 @@ first one's pins, also once it has an id. If the first site is away just then, t
 
 The same mistake made the newcomer doubt its pins, so for a pin lifetime it evacuated none and the source released nothing (HOLD8). `e2e/bugs/sites/new-namesake-cant-evacuate.sh` shows that.
 
-**Cost.** A second site under one name starts up to 10 s later. A wiped site waits up to a second, or 6 s if its last call was never hung up.
+**Cost.** A second site under one name starts up to 10 s later. A wiped site waits up to 3 s, or 8 s if its last call was never hung up.
+
+**It came back on a starved machine.** The wait ended after 12 s, and the proof that the first site lives can take 10. So a delay of 2 s made the source answer as if that site were gone,
+and the test failed twice under load. A pause of 6 s at the right moment showed it at will. The wait now has no limit of its own: without either proof the call runs out, and the next goes on waiting.
+Silence is now 3 s between calls, where it was 1.
 
 **Test.** `node.TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores`.
