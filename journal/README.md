@@ -40,6 +40,8 @@ Each file here records one design decision: the problem, the options with their 
 | [source-packages](source-packages.md) | Serving, publishing, retention and recovery are packages, and drivers have one contract |
 | [source-machines](source-machines.md) | Readers copy the taker's state, and a rename fences the taker |
 | [cephfs](cephfs.md) | Snapshots are known alike through every mount, and only changed files are read |
+| [command-driver](command-driver.md) | A site's program gives snapshots and changes, and audits find what it omits |
+| [fresh](fresh.md) | A job waits for a snapshot from after its request, by the order of calls |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
 | [room-for-evacuation](room-for-evacuation.md) | An endangered pin gets one whole copy before any second |
 | [range-labels](range-labels.md) | A diff is searched once, and a block labelled by its range of snapshots |
@@ -80,6 +82,9 @@ Each file here records one design decision: the problem, the options with their 
 | [first-seconds](first-seconds.md) | A source that is short of cores uses a cheaper codec |
 | [wire-cpu](wire-cpu.md) | How to cut gRPC's copies and system calls |
 | [cold-streams](cold-streams.md) | Contents travel in direct calls, beside gRPC |
+| [extents](extents.md) | Frames pass through a process in counted buffers; what a cold GB still costs |
+| [windows-from-rate](windows-from-rate.md) | Windows follow the rate and the round trip |
+| [copies-in-batches](copies-in-batches.md) | Copies of files that the stores have are made in batches |
 | [identical-contents](identical-contents.md) | The source refers a copy to what it has sent before, and the store checks that by hash |
 | [faster-links](faster-links.md) | One source process: its lock, its codecs and its disk's order |
 | [reuse](reuse.md) | A store sends the old block's hash with its request |
@@ -111,6 +116,8 @@ Each file here records one design decision: the problem, the options with their 
 |---|---|
 | [look-ahead](look-ahead.md) | A view fetches a subtree once it has waited about as long as that would take |
 | [plans](plans.md) | One plan for each subtree, on a catalog node; why `warm` and `keep` keep their loops |
+| [plans-in-turn](plans-in-turn.md), [one-front-takes](one-front-takes.md) | Large plans take turns, and one front takes a region |
+| [wake-ups](wake-ups.md) | Where a mount's CPU goes; a loader shares a core with its answers |
 | [crowds](crowds.md) | Joints return, stores have few seats, and a popular file has one tree |
 | [floor-of-a-mount](floor-of-a-mount.md) | A follower's profile beside its floor, and why its round trips stay |
 | [cold-starts](cold-starts.md) | Libraries come whole, waits add to the budget, and a fill leaves out foreign files |
@@ -163,6 +170,9 @@ Each file here records one design decision: the problem, the options with their 
 | [fleet](fleet.md) | Workers send pulses to one catalog node; a pause stops only the taking of snapshots |
 | [slurm](slurm.md) | A job's first step makes its pin, and a sweep ends it |
 | [queued-inputs](queued-inputs.md) | The sweep warms a held job's inputs, and then releases it |
+| [input-queue](input-queue.md) | Waiting jobs' inputs cross in one queue, as rules of `keep` |
+| [data-sets](data-sets.md), [orders](orders.md) | A shuffled epoch gets the link, by a plan or by the job's own order |
+| [samples-of-files](samples-of-files.md) | Read-ahead learns where a job leaves its files |
 | [estimate](estimate.md) | `estimate` and `evict` name files to the stores, not blocks |
 | [status-and-verify](status-and-verify.md) | `status` asks every node at once |
 | [saving-changes](saving-changes.md) | A layer saves only its job's changes, in the order of the jobs' ends. *Replaced by one-run-at-a-time* |
@@ -175,7 +185,7 @@ Each file here records one design decision: the problem, the options with their 
 | [synthetic-model](synthetic-model.md) | A namespace with a history and no state |
 | [burst-rules](burst-rules.md), [burst-trials](burst-trials.md) | How the benchmark is read, and how each run starts alike |
 | [simulator](simulator.md) | What the simulator models, and how near it comes |
-| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [with plans](where-the-time-goes-with-plans.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
+| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [with plans](where-the-time-goes-with-plans.md), [with turns](where-the-time-goes-with-turns.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
 | [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
 | [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |
 | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |

@@ -66,7 +66,7 @@ The workers waited for the pin, listings, the shared files and a first read for 
 
 ## What stands in the way
 
-1. **The link idles from second 6 to 16, and is full from then to the end.** The first worker has the shared files at 15.5 s. In the last sitting that was 8.9, and why it is later now isn't known.
+1. **The link idles from second 6 to 16, and is full from then to the end.** First reads begin only then, as in the last sitting.
    Each second by which the first reads begin sooner should be a second off the p99, as long as enough workers follow. [Turns that move up](wake-ups.md) didn't show that on one machine.
 2. **The workers' cores are full from second 7 to 24**, at 6.4 CPU-s a mount. The [floor](floor-of-a-mount.md) is 3.1.
 3. **With Similar the stores' cores are full from second 3 to 43.** They spent 2,950 CPU-s, against 390. Views took 92 GB of regions from them, and read a quarter of that.
