@@ -168,3 +168,14 @@ No fault, limit or seed changed. The hang wasn't made to repeat.
 - `TestUnknownFormatIsRefusedUntouched` once found its own port in use. Its address is its own, so the listener can only have been its last one, which a child of another test has
   between its fork and its exec. That cause is inferred. The rig now waits until the address refuses connections.
 - `TestSuspendInAShellReturnsToTheOneOutside` once hung after its last check, with its bash at the prompt in spite of `SIGHUP`. Its clean-up now kills a bash that stays.
+
+## Pauses, and three failures without a proved cause
+
+`TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores` had met [a fault of the product](bugs/second-site-inherits-ended-names.md), which a pause of the test's process showed at will.
+So the tests of `store`, `plans` and `keep` were run while their process was stopped for 2 s in every 7. None failed.
+
+Each of these failed once, at a load of about 300. Starvation is inferred, and none was changed.
+
+- `TestMountAndPins` waited 20 s for a view to end after an unmount behind the agent's back. It then passed 30 runs alone.
+- `history/agent-restart-fails-a-start.sh` had starts fail that found no agent. A command waits 5 s for one, and the agent listens only once it has resumed its views.
+- `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` ran out of its minute, where it takes 10 s alone.

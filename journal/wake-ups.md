@@ -73,7 +73,7 @@ A fluid model has 188 machines of eight views, in which a level is worth a tenth
 | That, if the first packs come 4 s late | 20.2 | 23.1 | 29.8 | 35.5 |
 | A turn in 1.5 s, with those late packs | 19.1 | 22.7 | 28.9 | 32.8 |
 
-**It wasn't kept.** A clock that runs ahead of the machine puts the early turns level before any has finished, and in the storm the first finished 6 s after the front. The slowest machine sets the p99 on uneven ones, whatever the order.
+**It wasn't kept**, but for [its patch](turns-that-move-up.patch), which also has the idle class. A clock that runs ahead of the machine puts the early turns level before any has finished, and in the storm the first finished 6 s after the front. The slowest machine sets the p99 on uneven ones, whatever the order.
 Eight real followers on four shared cores showed no clear gain: the mean of their ends was 0.73 and 0.82 of the last, against 0.76 and 0.83.
 
 On the large rig, with hydrated files, turns for a crowd of any size and a link that needs 13 s for the first reads, one run each:
