@@ -1,7 +1,7 @@
 # A closed folder of copies guards them
 
 **Problem.** The `directory` driver left a folder that only root may enter out of the users' way, guessing that they reach the live tree elsewhere.
-In `wrong/root-only-copies-are-readable`, uid 65534 could read neither the live file nor its copy, and read it in a view.
+In `source/root-only-copies-are-readable`, uid 65534 could read neither the live file nor its copy, and read it in a view.
 
 **Rule.** The folder counts, unless `ignore_folder_mode` is set. That key ignores it whatever its mode, so no mode is interpreted any more.
 
@@ -20,7 +20,7 @@ New cases have the key, and `TestSnappersFolderGuardsOnlySnapshotsOfAnotherTree`
 
 ## Second reading
 
-The changed cases ask for more than before, and `wrong/root-only-copies-are-readable` ends in BUG on c593eaaa.
+The changed cases ask for more than before, and `source/root-only-copies-are-readable` ends in BUG on c593eaaa.
 
 Closing the folder had no effect until the site's next copy, and neither had opening it, which is `doctor`'s remedy. The folder's guards are now among the rules under which a snapshot is adopted,
 so a change costs one more walk (`source-answers/closed-folder-waits-for-a-new-copy`). Comparing all of the ways in each interval was rejected, since users own some of those directories and could force walks.

@@ -122,6 +122,6 @@ The exception, by reading, is an ended task of a live step in a Slurm job contai
 
 ## Adopting orphans
 
-That replaces the guess above. `run` and `slurmstepd` are subreapers, so a reader with no such ancestor has outlived its job, and fails none (`users/leftover-process-fails-another-job`).
+That replaces the guess above. `run` and `slurmstepd` are subreapers, so a reader with no such ancestor has outlived its job, and fails none (`mounts/leftover-process-fails-another-job`).
 `run` reaps at each `SIGCHLD`. Slurm's `_wait_for_any_task` already waits for any child, and ignores those that aren't tasks. A mount's id still counts for a process that has entered a job from outside,
 but only the id that is held open.

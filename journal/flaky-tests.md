@@ -75,7 +75,7 @@ the user's error for the store's, a refused label that is kept, and eviction of 
   btrfs removes a second chunk of metadata whenever it is empty, and the test's own writes then take its place. So the set-up was wrong. It now balances the metadata into one chunk of 80 MiB first, and passed 36 of 36 runs beside those.
   Sizes, writes, limits and assertions are unchanged, and data has 655 MiB where it had up to 755.
 - `daemon.TestEveryMetricInARuleComesFromItsOwnRole` once got a status page from just before the first snapshot. A page's report is reused for 2 s on purpose, so the test now lets those pass, and checks once as before. A second reader found a first version, which retried, too loose.
-- `users/dead-mount-turns-into-an-empty-tree.sh` failed its set-up once: it took the agent for ended when only its first thread had. Seven copies of that check are now one, in `lib.sh`, which waits for the last thread.
+- `mounts/dead-mount-turns-into-an-empty-tree.sh` failed its set-up once: it took the agent for ended when only its first thread had. Seven copies of that check are now one, in `lib.sh`, which waits for the last thread.
 - At a load of 300, `directory.TestADeepTreeIsWalkedInTime` ran out of its three minutes, for a walk of 58 CPU-seconds under `-race`. In that run ZFS's `TestAnEvacuatedPinOutlivesBothCatalogs` failed too,
   in an emulator whose handshakes timed out before any fault. Starvation is inferred for both, and they are unchanged.
 - ZFS's `TestASiteSurvivesAPowerCut` waited in vain for the holds to fall to two, after a boot that kept the site down for 68 s. After a minute the site pins its head and the next as `restart-…`, as the manual says.
@@ -94,7 +94,7 @@ It is looser in one side effect: it ends those pins however fast the boot was, s
 
 ## A control that raced a snapshot
 
-With `CONTROL=1`, `core/late-site-never-lends-an-evacuated-tree.sh` failed its set-up in 9 of 24 runs. With both sites up, the recovered source may take snapshot 3 at once, and release 2 before the script has seen it.
+With `CONTROL=1`, `sites/late-site-never-lends-an-evacuated-tree.sh` failed its set-up in 9 of 24 runs. With both sites up, the recovered source may take snapshot 3 at once, and release 2 before the script has seen it.
 All was well in those runs. The control now takes either number, and held in 8 of 8 runs. The run with the trigger is unchanged.
 
 A tester who didn't write that change read it, and found it as strict. With the trigger, it still waits for hold 2 and head 3. The control waits for the newest held snapshot, which is at least 3.
@@ -177,5 +177,5 @@ So the tests of `store`, `plans` and `keep` were run while their process was sto
 Each of these failed once, at a load of about 300. Starvation is inferred, and none was changed.
 
 - `TestMountAndPins` waited 20 s for a view to end after an unmount behind the agent's back. It then passed 30 runs alone.
-- `history/agent-restart-fails-a-start.sh` had starts fail that found no agent. A command waits 5 s for one, and the agent listens only once it has resumed its views.
+- `jobs/agent-restart-fails-a-start.sh` had starts fail that found no agent. A command waits 5 s for one, and the agent listens only once it has resumed its views.
 - `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` ran out of its minute, where it takes 10 s alone.

@@ -1,6 +1,6 @@
 # A head or a name is confirmed without witnesses
 
-Found by reading (K1 to K4, K13, K27), and shown by a tester of restores with the scripts in `e2e/bugs/history`. This entry tells the
+Found by reading (K1 to K4, K13, K27), and shown by a tester of restores with the scripts in `e2e/bugs/recovery`. This entry tells the
 scheme in full. It replaces that of [witnesses.md](witnesses.md).
 
 **How it showed.** With two of three stores down, snapshot 2 was published and shown. After a restore of the catalog nodes those two
@@ -50,4 +50,4 @@ and after a restart nothing is granted until most have been heard.
 in reach, every byte that the site can read is as after a blackout at the time of the images. A blackout must start jobs without the source, so this
 does too.
 
-Script: `e2e/bugs/history/head-without-witnesses.sh`.
+Script: `e2e/bugs/recovery/head-without-witnesses.sh`.

@@ -2,7 +2,7 @@
 
 **The problem.** `node-without-a-majority-hides-changes-of-stores.sh` freezes a catalog node's disk, and failed 3 runs of 28. A trace showed that the leader had hung in the commit of etcd's
 database, and not in its log. etcd's raft loop writes only the log, so heartbeats went on and nobody called an election. Every read on the leader waited for the commit's lock.
-`stalls/hung-leader-stops-snapshots.sh` shows that each time. A hang under the catalog or a transfer had the same result, which `catalog/hung-transfer-stops-snapshots.sh` now shows on c593eaaa.
+`catalog/hung-leader-stops-snapshots.sh` shows that each time. A hang under the catalog or a transfer had the same result, which `catalog/hung-transfer-stops-snapshots.sh` now shows on c593eaaa.
 
 There were two causes. `canLeadLocked` counted errors, and a hang gives none. And `HandOver` read the roster from the database, so it would have hung too.
 
@@ -35,7 +35,7 @@ The small files that a node writes outside the catalog and etcd aren't timed. A 
 
 ## Second reading
 
-The scripts in `stalls/` are as they were written. `hung-leader-stops-snapshots`, `hung-transfer-stops-snapshots`, `partly-hydrated-feed` and `hung-read-is-never-made-again` end in BUG on c593eaaa, and hold now.
+The scripts that showed these stalls are as they were written. `hung-leader-stops-snapshots`, `hung-transfer-stops-snapshots`, `partly-hydrated-feed` and `hung-read-is-never-made-again` end in BUG on c593eaaa, and hold now.
 `second-save-blocks-on-a-full-disk` holds.
 
 - With its only catalog node's catalog frozen, a site named that disk, and both sites named the unapplied snapshot. A job started, and all was well after the thaw.

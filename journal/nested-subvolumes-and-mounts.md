@@ -1,7 +1,7 @@
 # Nested subvolumes and mounts give errors
 
 **Problem.** A snapshot has an empty directory where the live tree has a nested subvolume, and the hidden directory where it has a mount.
-`wrong/nested-subvolume-shows-as-empty` showed `find` seeing 5 of 10 files, and exiting with 0.
+`source/nested-subvolume-shows-as-empty` showed `find` seeing 5 of 10 files, and exiting with 0.
 
 **Rule.** Such a directory is a *gap*. It has the xattr `farsnap.unreadable=nested`, and catalog nodes refuse to list it. Drivers only say where the gaps are.
 `source/gaps.go` applies the exclusions and sets the marks.
@@ -54,7 +54,7 @@ Mounts count as they are at adoption, not when the site took the snapshot. With 
 
 ## Second reading
 
-The replaced tests are as strict as before, and each still reaches its trigger. The two scripts on `gaps.bash` and `wrong/nested-subvolume-shows-as-empty` end in BUG on c593eaaa.
+The replaced tests are as strict as before, and each still reaches its trigger. The two scripts on `gaps.bash` and `source/nested-subvolume-shows-as-empty` end in BUG on c593eaaa.
 Subtrees at or below a gap, writable layers, look-ahead, and mount points with a newline and bad UTF-8 all behaved. Two wrong answers were left, and `gaps.bash` now has both.
 
 | Found | Fix | Rejected |

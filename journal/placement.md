@@ -4,7 +4,7 @@
 
 Release c593eaaa ranked stores by their names alone, and gave a block to the first two. With three machines of four
 stores, 27% of blocks had both copies on one machine, and one dead machine lost 32 of a pin's 300 evacuated files under
-"all is well". A site with one store evacuated to that one disk. `e2e/bugs/wrong/` has a script for each.
+"all is well". A site with one store evacuated to that one disk. `e2e/bugs/stores` has a script for each.
 
 Larger sites need more: repair that costs what has changed, a dozen disks in a store, small neighbours on one store, and
 256 stores. This is one design for both. Steps 2 and 3 were built first, and the text up to [Groups, as built](#groups-as-built) is from then. Step 4 is in [store-disks](store-disks.md).
@@ -138,7 +138,7 @@ machine with the source down. All 300 files read, and the source had sent 88 byt
 None was deleted, and no assertion was changed. These evacuate to a single store, and now set `accept_one_copy`: `up` in
 `e2e/bugs/lib.sh` (for every lab), `try_up` in `e2e/bugs/zfs/common.bash`, `operator/lone-nodes-lost-files-wait-for-no-store.sh`,
 `labtest.Up`, the rigs of `internal/store` and `internal/node`, the ZFS driver's lab, a small `lab check`, and
-`e2e/record` (at every site, since one of its faults retires two stores of three at once). The default is tested by `wrong/evacuation-to-one-store.sh`, `stores/one-store-keeps-the-hold.sh` and
+`e2e/record` (at every site, since one of its faults retires two stores of three at once). The default is tested by `stores/evacuation-to-one-store.sh`, `stores/one-store-keeps-the-hold.sh` and
 `internal/store/machines_test.go`.
 
 ## Second reading
@@ -185,7 +185,7 @@ served the stores in turn, a file at a time. What is left has a flat profile, wi
 
 For the shared set of a burst, the busiest of 64 stores now has 1.36 times the mean, and 1.62 at worst, against 1.29 and 1.36. The synthetic source shuffles inode numbers within 4,096, so its directories should gain little.
 Files of 64 to 256 KiB go in runs of 8, or one run could put 16 MB on a store. Tests that need small files on several stores now space their inode numbers:
-`files` in `internal/store`, the routing tests, and `fill` in `e2e/bugs/stores` and `wrong`.
+`files` in `internal/store`, the routing tests, and `fill` in `e2e/bugs/stores` and `e2e/bugs/helpers/deployed.bash`.
 
 ## Earlier: which blocks share a store
 

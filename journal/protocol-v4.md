@@ -19,4 +19,4 @@ v4 changes what workers get. Packs use LZ4, which an earlier agent can't unpack.
 | `operator/old-agent-ignores-claim` | Its set-up waited for a `status` without problems | It waits for a snapshot to be applied, since `status` names the old agent |
 | `upgrade/jobs-wait-between-the-steps` | Jobs of ca881442 wait, and succeed | Mounts of e58bbfc4 are never wrong between the steps, and read whole after them |
 | `upgrade/all-releases-upgrade-whole` | A job reads under the old agent, and a writable one succeeds | It reads under the new agent. The writable one may fail, but all its writes reach `DIR`. It covers e58bbfc4 too |
-| `machines/restored-taker-empties-an-unupgraded-reader` | The taker hands over to a reader of cbeea918 | That reader is refused, and then upgraded. Its pin must still read |
+| `source-machines/restored-taker-empties-an-unupgraded-reader` | The taker hands over to a reader of cbeea918 | That reader is refused, and then upgraded. Its pin must still read |

@@ -1,6 +1,6 @@
 # A repeated flag is never dropped
 
-**Problem.** pflag keeps the last value, so `--subtree a --subtree b` showed only `b` (`wrong/second-subtree-drops-the-first`). The Slurm plug-in did the same.
+**Problem.** pflag keeps the last value, so `--subtree a --subtree b` showed only `b` (`pins/second-subtree-drops-the-first`). The Slurm plug-in did the same.
 Only `warm --from` had a check of its own.
 
 **Rule.** `cmd/farsnap/repeat.go` wraps every flag that isn't a slice, so new flags are covered too. The same text twice is allowed, since it drops nothing.
@@ -14,4 +14,4 @@ Two places take the later value, and say so on stderr:
 
 **Test replaced.** The case `--from a --from b` left `TestNoListIsDroppedInSilence` with its mechanism. `TestNoRepeatedFlagIsDropped` and the unchanged `clients/second-list-replaces-the-first` cover it.
 
-**Second reading.** The new test fails without the check, and `wrong/second-subtree-drops-the-first` ends in BUG on c593eaaa. Nothing got looser.
+**Second reading.** The new test fails without the check, and `pins/second-subtree-drops-the-first` ends in BUG on c593eaaa. Nothing got looser.

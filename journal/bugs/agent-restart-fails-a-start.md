@@ -8,4 +8,4 @@ that.
 At first a `mount` with no agent said both that it was waiting and that it had failed, as both came after 5 s. A command now says nothing of a wait while the agent is
 away.
 
-Script: `e2e/bugs/history/agent-restart-fails-a-start.sh`.
+Script: `e2e/bugs/jobs/agent-restart-fails-a-start.sh`.

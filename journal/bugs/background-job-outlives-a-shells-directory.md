@@ -8,4 +8,4 @@
 
 **Fix.** The shell leaves its directory if any process still has its mounts. `run` tells that by letting go of the namespace, and looking whether the view was detached. The cost is an empty directory in `TMPDIR`.
 
-**Tests.** `TestAShellsDirectoryStaysOnlyForWhatOutlivesIt`, and `e2e/bugs/users/background-job-outlives-a-shells-directory.sh`. d25255d has the bug too.
+**Tests.** `TestAShellsDirectoryStaysOnlyForWhatOutlivesIt`, and `e2e/bugs/mounts/background-job-outlives-a-shells-directory.sh`. d25255d has the bug too.

@@ -1,6 +1,6 @@
 # A bad sector in a small state file keeps a daemon from starting
 
-Found by a tester of the core. Script: `e2e/bugs/core/bad-sector-in-a-state-file.sh`.
+Found by a tester of the core. Script: `e2e/bugs/operator/bad-sector-in-a-state-file.sh`.
 
 `ledger.json`, `member.json` and `witness.json` each give `EIO`, and the source, the catalog node and the store exit at the start. The message names the file,
 but no remedy. With the same files damaged and no error from the disk, all three start.

@@ -1,6 +1,6 @@
 # A node asked only its first neighbour for the tree
 
-Found by a tester of the core. Script: `e2e/bugs/core/bad-sector-starves-a-new-node.sh`.
+Found by a tester of the core. Script: `e2e/bugs/catalog/bad-sector-starves-a-new-node.sh`.
 
 One sector of `catalog-0` gave `EIO`, and `catalog-2` got a new disk. After 60 s it had no tree, though `catalog-1` was sound.
 

@@ -1,6 +1,6 @@
 # A bad sector under the source's catalog is never taken for damage
 
-Found by a tester of the core. Script: `e2e/bugs/core/bad-sector-stops-the-source.sh`.
+Found by a tester of the core. Script: `e2e/bugs/source/bad-sector-stops-the-source.sh`.
 
 One sector of a table in `source.dir` gives `EIO`, as a worn disk does, and as btrfs and ZFS do for any damage. No snapshot is made again, and about a quarter
 of 5,000 sound files gave `EIO` to a job. With the same bytes zeroed and no error from the disk, the source copied its catalog back in seconds.

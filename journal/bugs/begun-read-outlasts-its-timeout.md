@@ -8,6 +8,6 @@ is back, or the process is killed. It used to return that page and no error. Tha
 
 **Tried, and rejected.** The script passed with the agent [hearing of every read](second-read-of-lost-bytes-is-cut-short.md), and with it [changing the call's result](lost-block-cuts-a-read-short.md).
 
-**Script.** `e2e/bugs/users/begun-read-outlasts-its-timeout.sh`.
+**Script.** `e2e/bugs/mounts/begun-read-outlasts-its-timeout.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -1,7 +1,7 @@
 # After both catalogs were lost, a `directory` source's site waited for a new copy
 
 **Found** while writing the script for [the pins that end then](pin-ends-with-both-catalogs-off-btrfs.md). New jobs waited until the site's tool made its next snapshot.
-`e2e/bugs/remaining/both-catalogs-lost-waits-for-a-new-copy.sh` showed it only if the source was quicker than the stores. `both-catalogs-lost-and-late-stores.sh`, beside it, starts them last.
+`e2e/bugs/recovery/both-catalogs-lost-waits-for-a-new-copy.sh` showed it only if the source was quicker than the stores. `both-catalogs-lost-and-late-stores.sh`, beside it, starts them last.
 
 **Cause.** With this driver nothing at the source shows that there was a site, so it offers the newest copy as snapshot 1 at once. The stores then show a higher number, and the source had nothing new to give that to.
 

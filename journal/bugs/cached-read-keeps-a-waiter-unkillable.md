@@ -4,6 +4,6 @@
 
 **Cause**, by reading. The first holds the lock of the file's position, and waits in the request for attributes that comes before each read. `seekUnknown`, in `internal/worker/fusefs/unserved.go`, answers such a request only for a seek.
 
-**Script.** `e2e/bugs/users/cached-read-keeps-a-waiter-unkillable.sh`.
+**Script.** `e2e/bugs/mounts/cached-read-keeps-a-waiter-unkillable.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -6,4 +6,4 @@
 
 **Fix.** They are compiled as `farsnap/v2/NAME.proto`. Nothing changes on the wire or on disk, so it cost nothing.
 
-**Test.** `TestFilesLeaveBareNamesToOtherPrograms`, and `e2e/bugs/upstream/client-clashes-with-common-proto.sh`.
+**Test.** `TestFilesLeaveBareNamesToOtherPrograms`, and `e2e/bugs/clients/client-clashes-with-common-proto.sh`.

@@ -1,6 +1,6 @@
 # A step of the source's clock makes one history look like two
 
-Found by a tester of the core. Script: `e2e/bugs/core/clock-step-parts-two-sites.sh`.
+Found by a tester of the core. Script: `e2e/bugs/sites/clock-step-parts-two-sites.sh`.
 
 The source takes one snapshot with its clock an hour ahead, and a job at the second destination pins it. Later `source.dir` is lost. Replication to that
 destination stops, as "its history is not that of" the first, and its job's cold read waits. The remedy names the other destination's pins, of which there are

@@ -1,6 +1,6 @@
 # The Go client's Close leaves its pin, and returns nil
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/close-leaves-the-pin-and-succeeds.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/clients/close-leaves-the-pin-and-succeeds.sh`. Lines are those of d25255d.
 
 **How it showed.** A program closes its `FS` while the only catalog node is down for five seconds. `Close` returns nil. The pin, which has no name, still lives 45 s after the node is back, though the
 program runs on. It keeps its hold until it lapses, by default after a day. It showed 2 of 2; the control, with the node up, passed.

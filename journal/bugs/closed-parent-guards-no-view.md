@@ -1,7 +1,7 @@
 # A closed directory above the source guarded no view
 
 **Found by** a tester of the operator's tools, as [closed-parent-of-the-source-opens-it](closed-parent-of-the-source-opens-it.md), which got only a warning. The subvolume lay in a directory of mode 750,
-and a user whom that kept out read its files in a view. Script: `remaining/closed-parent-guards-no-view.sh`.
+and a user whom that kept out read its files in a view. Script: `source/closed-parent-guards-no-view.sh`.
 
 **Cause.** The tree begins at the source's top, and nothing recorded what lies above.
 

@@ -1,6 +1,6 @@
 # A closed directory above the source doesn't close its views
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/closed-parent-of-the-source-opens-it.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/source/closed-parent-of-the-source-opens-it.sh`. Lines are those of d25255d.
 
 **How it showed.** The subvolume has mode 755, and lies in a directory of mode 750 that keeps other users out. In a view, a stranger reads its files. `doctor` has no warning, and the manual
 doesn't mention the case. It showed 2 of 2; the control, with mode 750 on the subvolume itself, passed.

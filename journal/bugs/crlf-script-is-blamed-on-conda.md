@@ -8,4 +8,4 @@
 
 **Fix.** If the first line ends in CRLF, the message says that.
 
-**Tests.** `TestAMissingInterpreterIsToldFromAMissingProgram`, and `e2e/bugs/users/crlf-script-is-blamed-on-conda.sh`. d25255d has the bug too.
+**Tests.** `TestAMissingInterpreterIsToldFromAMissingProgram`, and `e2e/bugs/mounts/crlf-script-is-blamed-on-conda.sh`. d25255d has the bug too.

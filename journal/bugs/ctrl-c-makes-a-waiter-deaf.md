@@ -13,4 +13,4 @@ No other signal can wake it: see `wants_signal` in `kernel/signal.c`.
 
 **Cost.** Such a process takes 2 to 6 s to die, and behind another reader its status shows `SIGKILL`. While reads stall, each view reads every process's status once in 2 s. The keeper [does the like](dead-agent-leaves-a-waiter-deaf.md).
 
-**Tests.** `TestAFatalSignalAfterACaughtOneEndsAWaitForAPage`, and `e2e/bugs/users/ctrl-c-makes-a-waiter-deaf.sh`. d25255d has the bug too.
+**Tests.** `TestAFatalSignalAfterACaughtOneEndsAWaitForAPage`, and `e2e/bugs/mounts/ctrl-c-makes-a-waiter-deaf.sh`. d25255d has the bug too.

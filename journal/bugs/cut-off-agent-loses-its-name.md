@@ -4,4 +4,4 @@ K4, shown by a tester of restores. A job started with the stores down. After a r
 the pin, and agents get five seconds. No name is granted now until most stores have it, so they hand it back. The scheme is in
 [head-without-witnesses.md](../head-without-witnesses.md). The test is `control.TestNothingIsConfirmedBeforeMostStoresHaveIt`.
 
-Script: `e2e/bugs/history/cut-off-agent-loses-its-name.sh`.
+Script: `e2e/bugs/recovery/cut-off-agent-loses-its-name.sh`.

@@ -1,6 +1,6 @@
 # A damaged label is never mended
 
-A tester of the core found it with `e2e/record`, seed 95104, which flipped bits on a store and later killed it. Script: `e2e/bugs/record/damaged-label-is-never-mended.sh`.
+A tester of the core found it with `e2e/record`, seed 95104, which flipped bits on a store and later killed it. Script: `e2e/bugs/stores/damaged-label-is-never-mended.sh`.
 
 A label's file is damaged, and the store is killed before its index has flushed its copy. Unless the other store happens to make the very same label again, the file stays for ever, even after its pin has ended.
 At each start `status` then reports new damage, with "run `farsnap verify`, and replace the disk if this recurs". `verify` calls the store sound, and the problem recurs at the next start.

@@ -7,6 +7,6 @@
 **Fix.** Names are emitted as they are read, so the diff that meets the damage only notes each such directory, and fails. The next tries those first, at least 10 s later. One that still fails is
 [unlisted](unreadable-directory-stops-the-walk.md), and hides what is below it, child datasets too, as a mount point does. The catalog's index has every later diff try it again, even after a restart.
 
-**Test.** `zfs.TestADamagedDirectoryFailsOnlyItself`, and `e2e/bugs/remaining/damaged-zfs-directory-fails-diffs.sh`.
+**Test.** `zfs.TestADamagedDirectoryFailsOnlyItself`, and `e2e/bugs/zfs/damaged-zfs-directory-fails-diffs.sh`.
 
 **Cost.** One diff or scan is wasted. A damaged top directory still fails diffs. See also [damaged-zfs-objects-fail-diffs](damaged-zfs-objects-fail-diffs.md).

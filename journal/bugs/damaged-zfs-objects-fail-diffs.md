@@ -1,6 +1,6 @@
 # A damaged block of ZFS objects failed every diff
 
-Shown by the fixer of the drivers, beside [a damaged directory](damaged-zfs-directory-fails-diffs.md). Script: `e2e/bugs/remaining/damaged-zfs-objects-fail-diffs.sh`.
+Shown by the fixer of the drivers, beside [a damaged directory](damaged-zfs-directory-fails-diffs.md). Script: `e2e/bugs/zfs/damaged-zfs-objects-fail-diffs.sh`.
 
 **Cause.** ZFS's own comparison ends with `EIO` at a changed block of objects that it can't read, and can't start after it.
 

@@ -6,6 +6,6 @@
 
 **Cause.** When a lookup is sent back, the next in line takes the lock, and must be sent back in its turn. The agent then looks every 50 ms (`unlockInterval`). The keeper calls `fusefs.Unlock` only once in each `pruneInterval` (`serve`, `internal/worker/keeper/process.go`). With d25255d they never die before the agent is back.
 
-**Test.** `e2e/bugs/users/dead-agent-frees-one-waiter-a-second.sh`.
+**Test.** `e2e/bugs/mounts/dead-agent-frees-one-waiter-a-second.sh`.
 
 **Fix.** After the keeper has sent a lookup back, it too looks again in `unlockInterval`. The tasks died within 1 s, against 52 s.

@@ -8,4 +8,4 @@
 
 **Fix.** The keeper sends such lookups back, [as for Slurm's steps](dead-agent-keeps-a-second-task-unkillable.md).
 
-**Tests.** `TestAProcessBehindALookupCanBeKilledWithoutAnAgent`, and `e2e/bugs/users/dead-agent-keeps-a-second-run-unkillable.sh`.
+**Tests.** `TestAProcessBehindALookupCanBeKilledWithoutAnAgent`, and `e2e/bugs/mounts/dead-agent-keeps-a-second-run-unkillable.sh`.

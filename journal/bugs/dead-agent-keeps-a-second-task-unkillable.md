@@ -14,4 +14,4 @@ again (`fusefs/unserved.go`). It writes `views/ID.walks` first, so that the next
 **Cost.** It takes Linux 6.9, and a keeper of this release. From then until the agent is back, walks through the directories where those lookups began wait too, even for cached names.
 A process that is killed in the moment when the keeper holds its request may wait for the agent.
 
-**Tests.** `TestAProcessBehindALookupCanBeKilledWithoutAnAgent`, and `e2e/bugs/users/dead-agent-keeps-a-second-task-unkillable.sh`. d25255d has the bug too.
+**Tests.** `TestAProcessBehindALookupCanBeKilledWithoutAnAgent`, and `e2e/bugs/mounts/dead-agent-keeps-a-second-task-unkillable.sh`. d25255d has the bug too.

@@ -8,4 +8,4 @@
 
 **Fix.** The keeper fails the requests of a thread that has a fatal signal pending, and kills one that sleeps behind another's read (`freeDeaf`).
 
-**Test.** `TestAFatalSignalAfterACaughtOneEndsAWaitWithoutAnAgent` and `e2e/bugs/users/dead-agent-leaves-a-waiter-deaf.sh`.
+**Test.** `TestAFatalSignalAfterACaughtOneEndsAWaitWithoutAnAgent` and `e2e/bugs/mounts/dead-agent-leaves-a-waiter-deaf.sh`.

@@ -10,4 +10,4 @@
 
 **Cost.** The path must be unmounted before it can be mounted again.
 
-**Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/users/dead-mount-turns-into-an-empty-tree.sh`.
+**Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/mounts/dead-mount-turns-into-an-empty-tree.sh`.

@@ -1,6 +1,6 @@
 # etcd gave up on a dial before a name resolved
 
-Found by a tester who read the code beside its libraries. Script: `e2e/bugs/upstream/dead-name-server-stops-the-catalogs.sh`.
+Found by a tester who read the code beside its libraries. Script: `e2e/bugs/catalog/dead-name-server-stops-the-catalogs.sh`.
 
 With the first of two name servers down, a look-up took 5 s, and restarted catalog nodes never joined.
 

@@ -1,6 +1,6 @@
 # A dead reader cost a restored taker a pin
 
-**Found by** the tester of the source's fixes. Script: `e2e/bugs/machines/dead-reader-costs-a-restored-taker-a-pin.sh`.
+**Found by** the tester of the source's fixes. Script: `e2e/bugs/source-machines/dead-reader-costs-a-restored-taker-a-pin.sh`.
 
 Only the taker and `source.catalog_copy` are restored, from before a pin whose snapshot the site has renamed. One reader is up with its disk, and another is down. The job gets `EIO`, though its snapshot is whole and the site still holds it. That breaks PIN1.
 

@@ -1,6 +1,6 @@
 # A dead reader stopped a restored taker
 
-**Found by** the tester of the source's fixes. Script: `e2e/bugs/machines/dead-reader-stops-a-restored-taker.sh`.
+**Found by** the tester of the source's fixes. Script: `e2e/bugs/source-machines/dead-reader-stops-a-restored-taker.sh`.
 
 Only the taker and `source.catalog_copy` are restored. One reader has a snapshot that the destination has yet to get, and another is down. The destination is refused until the operator speaks, so no snapshot comes and no pin is evacuated.
 `status` says that both sites have lost snapshots, which is false. That breaks `docs/machines.md`, by which a dead reader has no effect, and OPS1.

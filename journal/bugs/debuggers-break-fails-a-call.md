@@ -6,4 +6,4 @@ Found by a tester of the software that farsnap builds on. A program under gdb wa
 For a traced thread only SIGKILL counts now. `TestASignalThatADebuggerMayDropEndsNoWait` shows it. The cost is that a traced program takes no other signal until its call
 is answered.
 
-Script: `e2e/bugs/upstream/debuggers-break-fails-a-call.sh`.
+Script: `e2e/bugs/clients/debuggers-break-fails-a-call.sh`.

@@ -18,4 +18,4 @@ Without checksums, as when the disk was full or d25255d listed the hold, the liv
 **Cost.** For each changed file of over 1 MiB, a listing reads the extent items [near the change](fragmented-file-is-sampled-at-each-change.md), and 4 KiB for each 256 extents where they are dense. A file at risk is read in full at each change, and the snapshot waits for that.
 The first diff after the upgrade passes over all inodes once.
 
-**Test.** `btrfs.TestADeduplicatedFileNeedsNoLiveWitness`, `TestAFileThatAnEarlierReleaseListedGetsChecksums`, and `e2e/bugs/remaining/dedupe-of-both-files-spoils-the-held-one.sh`.
+**Test.** `btrfs.TestADeduplicatedFileNeedsNoLiveWitness`, `TestAFileThatAnEarlierReleaseListedGetsChecksums`, and `e2e/bugs/source/dedupe-of-both-files-spoils-the-held-one.sh`.

@@ -1,6 +1,6 @@
 # Deduplication can still spoil a file that only one hold has
 
-Found while mending [the general case](dedupe-spoils-held-snapshot.md), which tells the cause and what was tried. Script: `remaining/dedupe-spoils-an-old-version.sh`.
+Found while mending [the general case](dedupe-spoils-held-snapshot.md), which tells the cause and what was tried. Script: `source/dedupe-spoils-an-old-version.sh`.
 
 Once the live file had changed in any way and no other hold had the version, the file gave `EIO`.
 

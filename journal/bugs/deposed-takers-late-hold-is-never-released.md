@@ -1,6 +1,6 @@
 # A deposed taker's late hold was never released
 
-**Found by** the tester of the operator's tools. Script: `e2e/bugs/machines/deposed-takers-late-hold-is-never-released.sh`.
+**Found by** the tester of the operator's tools. Script: `e2e/bugs/source-machines/deposed-takers-late-hold-is-never-released.sh`.
 
 The taker's machine froze as it began `hold`. Another took over, and released that snapshot in time. The first thawed and held it, so the site can never prune it. No job is hurt.
 

@@ -1,6 +1,6 @@
 # A path through a descriptor turns a read timeout into `EINTR`
 
-Found by a tester of the clients, who killed some of a job's processes while the catalog node was paused. Script: `e2e/bugs/users/descriptors-path-gives-eintr.sh`.
+Found by a tester of the clients, who killed some of a job's processes while the catalog node was paused. Script: `e2e/bugs/mounts/descriptors-path-gives-eintr.sh`.
 
 Under `--read-timeout`, a `stat` of `/dev/fd/3/set/last` waits, and a process behind it is killed. The `stat` ends with `EINTR`, though it had no signal. That breaks MOUNT7, which promises `EIO`.
 

@@ -2,7 +2,7 @@
 
 The script now holds. [Claims](../claims.md) has the rule that replaced this entry's conclusion, and what is left.
 
-What is left of K2, found while designing [the witnesses](../head-without-witnesses.md). `e2e/bugs/remaining/disk-images-hide-a-restore.sh` shows it.
+What is left of K2, found while designing [the witnesses](../head-without-witnesses.md). `e2e/bugs/recovery/disk-images-hide-a-restore.sh` shows it.
 
 Images of the catalog node's and the store's disks are put back, with the link cut and no worker up that has seen more. A new job gets the images'
 snapshot, which is older than one that was shown. That breaks B2 and TREE4.

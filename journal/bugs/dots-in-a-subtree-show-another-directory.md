@@ -8,6 +8,6 @@
 
 **Fix.** `Acquire` refuses `..`. A test of views had used `/sub/../sub/` as an untidy path, and now uses `/./sub/`.
 
-**Test.** `e2e/bugs/users/dots-in-a-subtree-show-another-directory.sh`.
+**Test.** `e2e/bugs/mounts/dots-in-a-subtree-show-another-directory.sh`.
 
 A second reader found the test of views as strict. Its path is still untidy, its assertions are the same, and the script covers `..`.

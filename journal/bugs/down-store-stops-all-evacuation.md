@@ -1,6 +1,6 @@
 # With a store down, a pin that didn't fit stopped all evacuation
 
-Found by a tester of the core. Script: `e2e/bugs/core/down-store-stops-all-evacuation.sh`.
+Found by a tester of the core. Script: `e2e/bugs/stores/down-store-stops-all-evacuation.sh`.
 
 Another user's 2 MiB weren't evacuated in 90 s, and `status` said nothing of room.
 

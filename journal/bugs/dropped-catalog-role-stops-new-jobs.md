@@ -1,6 +1,6 @@
 # A catalog role that was dropped without `retire` stopped new jobs
 
-Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/dropped-catalog-role-stops-new-jobs.sh`.
+Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/catalog/dropped-catalog-role-stops-new-jobs.sh`.
 
 One of three catalog nodes was restarted as a store only, and taken out of each config's `catalogs`. After another node's restart no job started in 40 s, though both that
 were left were up. Jobs didn't wait: they failed with "doesn't serve /farsnap.v2.Control/Pin". That broke CAT16 and CAT18.

@@ -8,4 +8,4 @@
 
 **Fix.** Every verb refuses an empty `--pin` or `--user`, in `markFailures` (`cmd/farsnap/exit.go`).
 
-**Tests.** `TestOutcomesBecomeAStatusAndOneLine`, and `e2e/bugs/users/empty-pin-name-gives-another-tree.sh`. d25255d has it too.
+**Tests.** `TestOutcomesBecomeAStatusAndOneLine`, and `e2e/bugs/mounts/empty-pin-name-gives-another-tree.sh`. d25255d has it too.

@@ -4,4 +4,4 @@ K1, shown by a tester of restores. A late worker got a newer tree under an ended
 scheme is in [head-without-witnesses.md](../head-without-witnesses.md). The test is `control.TestWhatWasConfirmedOutlivesTheCatalogNodesDisks`. Names are still
 forgotten past 200,000, and Slurm's with the records of their pins.
 
-Script: `e2e/bugs/history/ended-name-after-wipe.sh`.
+Script: `e2e/bugs/recovery/ended-name-after-wipe.sh`.

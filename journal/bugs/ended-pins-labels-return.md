@@ -1,6 +1,6 @@
 # After a power cut, an ended pin's labels returned as a false loss (K43)
 
-Found by a tester of the core, and by the promise check before. Script: `e2e/bugs/core/ended-pins-labels-return.sh`.
+Found by a tester of the core, and by the promise check before. Script: `e2e/bugs/stores/ended-pins-labels-return.sh`.
 
 Both stores said that both copies of 80 blocks were lost, for a pin that had ended.
 

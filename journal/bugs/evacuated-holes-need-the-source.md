@@ -1,6 +1,6 @@
 # An evacuated file's holes need the source
 
-A tester of the core found it with `e2e/record`, seed 95108, once its tree had very sparse files. Script: `e2e/bugs/record/evacuated-holes-need-the-source.sh`.
+A tester of the core found it with `e2e/record`, seed 95108, once its tree had very sparse files. Script: `e2e/bugs/stores/evacuated-holes-need-the-source.sh`.
 
 A file has more holes than the catalog lists, and is evacuated. A job reads all of it, or warms it, and `status` shows no store `copying`. One store is then lost, and the link is cut.
 Reads of the file wait until the source is back, though the stores have all of its data and its map. That breaks `hydrated-stays`, and "a lost store costs no hydrated block". No byte is wrong or lost.

@@ -13,4 +13,4 @@ catalog node's disk and memory on each, and was not built.
 **Cost.** About 60 bytes an entry on the source's file system, and a second write of each table, while pins are evacuated. If that would take over a quarter of the free space, or fails, evacuation goes on
 without it, and `status` says so: those pins would then still end in such a loss.
 
-**Test.** `source.TestAnEvacuatedPinOutlivesBothCatalogs`, the tests of `catalog/backup`, and `e2e/bugs/remaining/evacuated-pin-ends-with-both-catalogs.sh`.
+**Test.** `source.TestAnEvacuatedPinOutlivesBothCatalogs`, the tests of `catalog/backup`, and `e2e/bugs/recovery/evacuated-pin-ends-with-both-catalogs.sh`.

@@ -1,6 +1,6 @@
 # A failed copy passes for a renamed one if its parent changes at once
 
-Shown by the fixer of the drivers. It is what remains of [failed-copy-passes-while-the-source-is-down](failed-copy-passes-while-the-source-is-down.md). Script: `e2e/bugs/remaining/failed-copy-and-a-removed-lock.sh`.
+Shown by the fixer of the drivers. It is what remains of [failed-copy-passes-while-the-source-is-down](failed-copy-passes-while-the-source-is-down.md). Script: `e2e/bugs/source-answers/failed-copy-and-a-removed-lock.sh`.
 
 Against the manual, `tar` copies in place and fails, with the source down or on another machine. Within 10 ms its script removes a lock beside the copy. The top's ctime and the parent's mtime
 are then together, and no new name explains that. A rename leaves exactly those times, and within one tick of the kernel's clock they are equal in both cases.

@@ -1,6 +1,6 @@
 # A failed copy can pass for a renamed one while the source isn't watching
 
-Found while fixing [stalled-rsync-is-published](stalled-rsync-is-published.md), of which it is what remains. Script: `e2e/bugs/remaining/failed-copy-passes-while-the-source-is-down.sh`.
+Found while fixing [stalled-rsync-is-published](stalled-rsync-is-published.md), of which it is what remains. Script: `e2e/bugs/source-answers/failed-copy-passes-while-the-source-is-down.sh`.
 
 Against the manual, `tar` copies in place, stalls, and gives up. An old copy is then pruned. With the source down, or on another machine, a job saw half of the files.
 

@@ -1,6 +1,6 @@
 # A failed second hold published an unheld snapshot
 
-**Found by** the tester of the operator's tools. Script: `e2e/bugs/machines/failed-rehold-publishes-an-unheld-snapshot.sh`.
+**Found by** the tester of the operator's tools. Script: `e2e/bugs/source-machines/failed-rehold-publishes-an-unheld-snapshot.sh`.
 
 A taker adopted a copy, and died before anybody else had it. The next taker released that copy as a stray, found it in the catalog's copy, and offered it though `hold` had failed. The site pruned it, and a job got `EIO`.
 

@@ -1,6 +1,6 @@
 # A clock that was once ahead turns off the restart pins
 
-Found by a tester of the core. Script: `e2e/bugs/core/fast-clock-hides-a-restore.sh`.
+Found by a tester of the core. Script: `e2e/bugs/recovery/fast-clock-hides-a-restore.sh`.
 
 The catalog nodes start once with their clocks a day ahead, which are then put right. Later they and the store are restored, in a stop of 70 s, while a job's
 worker is cut off. No `restart-…` pin is made, the source releases the job's snapshot, and its read gives `EIO`. With right clocks the pins are made and it

@@ -10,4 +10,4 @@ If any file of the view has been closed before, the job dies at once.
 
 **Fix.** Each master has an empty file beside `top`, which the copier opens and closes before any job has the view (`mounts.Primer`). That costs a few requests for each new view. A view from before the upgrade gets it with its next use.
 
-**Tests.** `TestAProcessWithAViewsFirstFileCanBeKilledWithoutAnAgent`, and `e2e/bugs/users/first-close-makes-a-job-unkillable.sh`. d25255d has the bug too.
+**Tests.** `TestAProcessWithAViewsFirstFileCanBeKilledWithoutAnAgent`, and `e2e/bugs/mounts/first-close-makes-a-job-unkillable.sh`. d25255d has the bug too.

@@ -8,4 +8,4 @@ end.
 
 The cost is that those views don't share the kernel's cache. They still share the agent's.
 
-Script: `e2e/bugs/upstream/forced-unmount-ends-others-jobs.sh`.
+Script: `e2e/bugs/mounts/forced-unmount-ends-others-jobs.sh`.

@@ -1,6 +1,6 @@
 # A job on a lost fork waits for another site's job
 
-What is left of [K30](site-that-was-ahead-stays-stopped.md), found while fixing that. Script: `e2e/bugs/remaining/forked-pin-waits-for-anothers-job.sh`.
+What is left of [K30](site-that-was-ahead-stays-stopped.md), found while fixing that. Script: `e2e/bugs/sites/forked-pin-waits-for-anothers-job.sh`.
 
 `source.dir` was lost while the destination that was ahead was cut off, and the source gave that one's numbers again. While the other destination pinned such a snapshot, the first one's
 older jobs couldn't read cold files that had changed since. That was against CAT17 and CAT18.

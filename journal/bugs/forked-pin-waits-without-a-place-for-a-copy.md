@@ -2,7 +2,7 @@
 
 *Replaced by [second-place](../second-place.md).*
 
-What is left of [the forked pin](forked-pin-waits-for-anothers-job.md), found while fixing that. Script: `e2e/bugs/remaining/forked-pin-waits-without-a-place-for-a-copy.sh`.
+What is left of [the forked pin](forked-pin-waits-for-anothers-job.md), found while fixing that. Script: `e2e/bugs/sites/forked-pin-waits-without-a-place-for-a-copy.sh`.
 
 A `directory` source had no copy of its catalog, and lost `source.dir` while the destination that was ahead was cut off. It gave that one's numbers again. While the other destination pinned such a snapshot, the first one's
 older jobs couldn't read cold files that had changed since. That was against CAT17 and CAT18.

@@ -1,6 +1,6 @@
 # Frequent signals keep a lost mapping waiting
 
-A tester of the promises found it with `e2e/record`, seed 150012. Script: `e2e/bugs/record/frequent-signals-keep-a-lost-mapping-waiting.sh`.
+A tester of the promises found it with `e2e/record`, seed 150012. Script: `e2e/bugs/mounts/frequent-signals-keep-a-lost-mapping-waiting.sh`.
 
 After a takeover, with every node well, a Go job took 40 s to get `SIGBUS` for a lost file of 7 KB, and 19 s for the next. Most took under a second. The agent logged failures for the same block all that time.
 In the script, a job with a signal every 1 to 4 ms gets no `SIGBUS` at all, and one with a signal every 10 ms gets it at once. No bytes are wrong. It breaks `no-stall`, and the promise that a read of lost bytes fails.

@@ -1,6 +1,6 @@
 # The consensus went to the web proxy
 
-Found by a tester who read the code beside its libraries. Script: `e2e/bugs/upstream/https-proxy-stops-the-catalogs.sh`.
+Found by a tester who read the code beside its libraries. Script: `e2e/bugs/catalog/https-proxy-stops-the-catalogs.sh`.
 
 With `HTTPS_PROXY` set, no majority formed.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It opens a mount point only once a path has led there.
 
-**Test.** `e2e/bugs/users/hung-home-stalls-others-warms.sh`.
+**Test.** `e2e/bugs/mounts/hung-home-stalls-others-warms.sh`.

@@ -12,4 +12,4 @@ This replaces the leader's memory of its tries, and the stores' of abandoned one
 **Cost.** Three more fields in a pin.
 
 **Test.** `control.TestAPinAbandonsOnlyTheMovesSinceItsLastArrival`, `store.TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo`, and
-`e2e/bugs/remaining/interrupted-evacuation-keeps-the-share.sh`.
+`e2e/bugs/stores/interrupted-evacuation-keeps-the-share.sh`.

@@ -1,6 +1,6 @@
 # Late disks give a pin's name another tree
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/late-disks-give-a-name-another-tree.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/recovery/late-disks-give-a-name-another-tree.sh`. Lines are those of d25255d.
 
 **How it showed.** Three nodes with both roles start three seconds before the disks of `node.dir` are mounted. They found the site anew below the mount points, and serve on
 once those are covered. A job that asks for the live pin `train` gets a new pin on a newer tree. After a restart on the right disks, which were whole all along, `pins` lists two

@@ -1,6 +1,6 @@
 # A late signal skips the next fault's timeout
 
-The fixer of [a second fault's timeout](second-fault-skips-its-timeout.md) found it. Script: `e2e/bugs/record/late-signal-skips-the-next-faults-timeout.sh`.
+The fixer of [a second fault's timeout](second-fault-skips-its-timeout.md) found it. Script: `e2e/bugs/mounts/late-signal-skips-the-next-faults-timeout.sh`.
 
 A job's only signal comes during the last try of a page fault that times out. It survives the `SIGBUS`, touches the page again, and gets the next in 12 ms of a 1 s timeout.
 No bytes are wrong. It breaks the promise that a read fails only once it has waited for its timeout.

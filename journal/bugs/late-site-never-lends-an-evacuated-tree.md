@@ -1,6 +1,6 @@
 # A recovery leaves out the evacuated trees of a late destination
 
-Found by a tester of the core. Script: `e2e/bugs/core/late-site-never-lends-an-evacuated-tree.sh`.
+Found by a tester of the core. Script: `e2e/bugs/sites/late-site-never-lends-an-evacuated-tree.sh`.
 
 On btrfs, `source.dir` is lost while the second destination is down. That one has an evacuated pin. It returns, replication goes on, and `status` names no
 problem at either end. When it later loses its catalog, nobody has the pin's tree, and its job hangs though the stores have its files. If the site is up during

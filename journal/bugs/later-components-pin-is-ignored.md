@@ -9,4 +9,4 @@
 
 **Fix.** The plug-in also forgets the replayed flags whenever it takes one. Doing so after each component failed, since `sbatch` sets them again after that hook.
 
-**Tests.** `TestNoStepChoosesItsTree`, and `e2e/bugs/users/later-components-pin-is-ignored.sh`. d25255d has the bug too.
+**Tests.** `TestNoStepChoosesItsTree`, and `e2e/bugs/mounts/later-components-pin-is-ignored.sh`. d25255d has the bug too.

@@ -1,6 +1,6 @@
 # A leader that got only small replies kept the lead
 
-Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/leader-without-large-replies-keeps-the-lead.sh`.
+Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/catalog/leader-without-large-replies-keeps-the-lead.sh`.
 
 A proxy stalled the source's large replies to the leading catalog node alone, as a wrong MTU would. No snapshot was applied in 55 s, and `status` on that node named
 no problem. The same fault at a follower cost nothing. That broke CAT17.

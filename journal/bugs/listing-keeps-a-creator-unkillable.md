@@ -19,6 +19,6 @@
 **Not tried.** The last would hide only the first two kills. The agent could instead expire the directory's attributes, and keep creators waiting for those, before the lock.
 But it can't see which directory a call will lock, so it would also stall writes to a scratch directory below.
 
-**Script.** `e2e/bugs/users/listing-keeps-a-creator-unkillable.sh`. d25255d has it too.
+**Script.** `e2e/bugs/mounts/listing-keeps-a-creator-unkillable.sh`. d25255d has it too.
 
 Open.

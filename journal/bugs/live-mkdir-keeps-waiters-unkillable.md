@@ -1,7 +1,7 @@
 # A waiting `mkdir` keeps others unkillable
 
 What is left of [mkdir-makes-waiters-unkillable](mkdir-makes-waiters-unkillable.md), which a tester of the clients found. With the catalog nodes down, a `mkdir` holds its directory's lock, and a killed process behind it stays.
-Script: `e2e/bugs/remaining/live-mkdir-keeps-waiters-unkillable.sh`.
+Script: `e2e/bugs/mounts/live-mkdir-keeps-waiters-unkillable.sh`.
 
 **Why a FUSE server can't fix it.** The lock is held until the agent answers the lookup of the last name, and every answer ends the `mkdir`:
 

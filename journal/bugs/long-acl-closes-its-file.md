@@ -1,6 +1,6 @@
 # An ACL of over 511 entries closes its file
 
-Part of K39, and a limit that the manual states. All but the file's owner get `E2BIG`. Script: `remaining/long-acl-closes-its-file.sh`.
+Part of K39, and a limit that the manual states. All but the file's owner get `E2BIG`. Script: `mounts/long-acl-closes-its-file.sh`.
 
 **Cause.** `fuse_get_acl` (`fs/fuse/acl.c`) asks for the ACL with a buffer of one page, and turns `ERANGE` into `E2BIG`.
 

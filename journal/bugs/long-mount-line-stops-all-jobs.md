@@ -7,4 +7,4 @@
 **Fix.** All read the table through `base/mounttable`, which cuts each field to 16,000 bytes first. Skipping the line was rejected: the agent would take that
 user's mount for gone. Ending a view now also passes over a copy that no path can reach. The cost is one more copy of the table in memory for each read.
 
-**Test.** `TestOneLongLineHidesNoMount`, and `e2e/bugs/upstream/long-mount-line-stops-all-jobs.sh`.
+**Test.** `TestOneLongLineHidesNoMount`, and `e2e/bugs/mounts/long-mount-line-stops-all-jobs.sh`.

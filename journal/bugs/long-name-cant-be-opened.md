@@ -6,4 +6,4 @@
 
 **Fix.** Both use `tree.MaxName`, and `statfs` gives it. A long name that doesn't exist still gives `ENAMETOOLONG`. It cost nothing.
 
-**Test.** `TestALongNameOpensByItsPath`, and `e2e/bugs/upstream/long-name-cant-be-opened.sh`.
+**Test.** `TestALongNameOpensByItsPath`, and `e2e/bugs/mounts/long-name-cant-be-opened.sh`.

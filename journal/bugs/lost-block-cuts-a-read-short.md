@@ -15,6 +15,6 @@ It put the error in the place of the count, and moved the file's position back. 
 But a root daemon that rewrites the registers of users' threads is too invasive. It also can't hold a thread under a debugger, and it leans on the kernel's insides. Two races turned up at once, and were mended:
 `/proc/TID/syscall` shows a woken thread as asleep, and a thread whose request has failed may sleep on the page behind the next reader.
 
-**Script.** `e2e/bugs/users/lost-block-cuts-a-read-short.sh`.
+**Script.** `e2e/bugs/mounts/lost-block-cuts-a-read-short.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -1,6 +1,6 @@
 # A lost disk costs fresh fetches, though no store says `copying`
 
-K16, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/lost-disk-costs-fresh-fetches.sh`.
+K16, shown by a tester of the remaining bugs. Script: `e2e/bugs/stores/lost-disk-costs-fresh-fetches.sh`.
 
 While a job reads cold files, `status` shows both stores serving. One's disk is lost and the link is cut, and some files that the job had read then wait for the link. It is a race, so the
 script loses up to eight disks. A loss 15 s after the job cost nothing. `docs/stores.md` allowed this (STORE4), but `docs/promises.md` says that a lost store costs no hydrated block.

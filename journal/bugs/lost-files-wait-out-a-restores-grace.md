@@ -8,7 +8,7 @@ Test: `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats`.
 
 **165 s after a restore of both sites.** That was the record's pin lifetime, so a real site would have waited a day. The source held a snapshot that neither restored catalog had, and keeps such a hold while the site may have lost pins.
 Meanwhile it called no stub gone. But that hold can serve only if a site lends its tree or has a pin on it. If none does, and the stores have spoken, a stub of a tree that is in use is now gone (`rulesOutUnlisted`).
-Any other stub still waits, since it may be that of a pin which has yet to be handed back. Script: `e2e/bugs/record/lost-files-wait-out-a-restores-grace.sh`.
+Any other stub still waits, since it may be that of a pin which has yet to be handed back. Script: `e2e/bugs/recovery/lost-files-wait-out-a-restores-grace.sh`.
 
 **A wrong guess.** A store's log said for 161 s that it had yet to hear of the last change to the list of stores. Its goroutines showed that it had heard at once. The message was stale, and a flight that
 waited for its file's map would keep it from being cleared. Such flights no longer count.

@@ -1,6 +1,6 @@
 # A lost `source.dir` forgot `holds retire`
 
-Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/lost-state-forgets-a-retirement.sh`.
+Found by reading, and shown by a tester of the remaining bugs. Script: `e2e/bugs/recovery/lost-state-forgets-a-retirement.sh`.
 
 A retired destination went on calling. After `source.dir` was lost it got new snapshots, and read a file that was made after its retirement. That broke HOLD14.
 

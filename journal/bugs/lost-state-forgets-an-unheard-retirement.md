@@ -1,6 +1,6 @@
 # A `directory` source forgets a retirement that no caller has heard of
 
-What is left of [the lost retirement](lost-state-forgets-a-retirement.md), found while fixing that. Script: `e2e/bugs/remaining/lost-state-forgets-an-unheard-retirement.sh`.
+What is left of [the lost retirement](lost-state-forgets-a-retirement.md), found while fixing that. Script: `e2e/bugs/recovery/lost-state-forgets-an-unheard-retirement.sh`.
 
 A site was retired while it was away, and then `source.dir` was lost. The site returned and was served, until a destination that had heard of the retirement called. That was against HOLD14.
 

@@ -19,6 +19,6 @@ shows no stacks. There, those behind die when the lookup ends. Sending every slo
 each outage for the sake of a rare kill.
 
 Answering a waiting `mkdir` with `EROFS` was later undone, as it [gave wrong errors](anothers-kill-fails-a-mkdir.md). So the test now kills its `mkdir` too, and
-`e2e/bugs/remaining/live-mkdir-keeps-waiters-unkillable.sh` shows what that left open.
+`e2e/bugs/mounts/live-mkdir-keeps-waiters-unkillable.sh` shows what that left open.
 
 Script: `e2e/bugs/clients/mkdir-makes-waiters-unkillable.sh`.

@@ -1,6 +1,6 @@
 # Without a place for a copy, a restore of both sites gives a name another tree
 
-What remained of [restore-of-both-gives-a-name-another-tree](restore-of-both-gives-a-name-another-tree.md), **found by** its fixer. Script: `e2e/bugs/remaining/name-gets-another-tree-without-a-place-for-a-copy.sh`.
+What remained of [restore-of-both-gives-a-name-another-tree](restore-of-both-gives-a-name-another-tree.md), **found by** its fixer. Script: `e2e/bugs/recovery/name-gets-another-tree-without-a-place-for-a-copy.sh`.
 
 A `directory` source can't write beside its snapshots. `source.dir`, the catalog node and the store are restored while a job is between two steps. Its next step got a newer tree under the same name, against TREE3 and PIN3.
 

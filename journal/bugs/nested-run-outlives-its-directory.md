@@ -9,4 +9,4 @@ so its helper never called `sendPlace`, and `place.lost` is false for good. The 
 
 **Fix.** The helper always tells `run` which mount to watch, here the one that it found in place. If that goes, the job is killed, and `run` fails with the cause. A shell [no longer removes it](background-job-outlives-a-shells-directory.md) from under a job.
 
-**Tests.** `TestAJobInAViewThatWasInPlaceFailsWithoutIt`, and `e2e/bugs/users/nested-run-outlives-its-directory.sh`. d25255d has it too.
+**Tests.** `TestAJobInAViewThatWasInPlaceFailsWithoutIt`, and `e2e/bugs/mounts/nested-run-outlives-its-directory.sh`. d25255d has it too.

@@ -9,4 +9,4 @@
 **Fix.** A keeper's arguments name its agent's config file. An agent refuses to start while a keeper of its config has mounts in another directory, and says how to serve or end them.
 It can't recognise an earlier release's keeper, or one whose config has moved too.
 
-**Test.** `e2e/bugs/users/new-agent-dir-strands-mounts.sh`.
+**Test.** `e2e/bugs/mounts/new-agent-dir-strands-mounts.sh`.

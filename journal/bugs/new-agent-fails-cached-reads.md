@@ -21,4 +21,4 @@ It can't know of an earlier agent's failures. No such kernel was tried.
 
 **Rejected.** `mincore` needs the file open. Closing it takes the inode's lock (`fuse_flush`), which a job may hold while it waits for the agent, so a killed agent could hang there.
 
-**Tests.** `TestAnAgentThatKnowsNothingAnswersCachedReadsAndSeeks`, `TestAPageIsUnfilledFromItsFailureUntilItIsRead`, `TestPrepareWaitsForAllThatItsCallerLacks` and `e2e/bugs/users/new-agent-fails-cached-reads.sh`.
+**Tests.** `TestAnAgentThatKnowsNothingAnswersCachedReadsAndSeeks`, `TestAPageIsUnfilledFromItsFailureUntilItIsRead`, `TestPrepareWaitsForAllThatItsCallerLacks` and `e2e/bugs/mounts/new-agent-fails-cached-reads.sh`.

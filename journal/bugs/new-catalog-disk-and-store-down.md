@@ -5,4 +5,4 @@ tree. A state that has never written a copy now stays in doubt until stores have
 [head-without-witnesses.md](../head-without-witnesses.md). The tests are `control.TestWhatWasConfirmedOutlivesTheCatalogNodesDisks` and
 `control.TestWipedNodesWaitForAsManyStoresAsTheSourceRemembers`.
 
-Script: `e2e/bugs/history/new-catalog-disk-and-store-down.sh`.
+Script: `e2e/bugs/recovery/new-catalog-disk-and-store-down.sh`.

@@ -1,6 +1,6 @@
 # A noacl source opens closed files
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/noacl-source-opens-closed-files.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/source/noacl-source-opens-closed-files.sh`. Lines are those of d25255d.
 
 **How it showed.** A file of mode 644 has an ACL, and its btrfs is later mounted with `noacl`. `chmod o-r` then closes it at the source, but leaves the ACL on the disk
 as it was. A view shows mode 640 with that ACL, whose `other::r--` lets every user read. It showed 2 of 2; the control, without `noacl`, passed.

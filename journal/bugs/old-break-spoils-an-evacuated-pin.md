@@ -2,7 +2,7 @@
 
 A tester of the core found it by reading. Two jobs pin one snapshot. One is evacuated. The other doesn't fit, so the operator runs `holds break`, which names only that job, and ends it.
 Later all catalog nodes are wiped. One pin lifetime on, the source releases the evacuated pin's real hold, and that job gets `EIO` for every cold file that has changed since the wipe.
-In `e2e/bugs/record/old-break-spoils-an-evacuated-pin.sh` it reads 0 of 10 files, as it does under d25255d. Without the break it reads all 10.
+In `e2e/bugs/stores/old-break-spoils-an-evacuated-pin.sh` it reads 0 of 10 files, as it does under d25255d. Without the break it reads all 10.
 
 It breaks the promises that a live pin stays readable through evacuation and the loss of all catalog nodes, and that a break hurts only the jobs that it names. The bytes are lost for good.
 

@@ -1,6 +1,6 @@
 # A restored source gave out a number that was taken
 
-Found by a tester of restores. Script: `history/old-source-repeats-a-number.sh`.
+Found by a tester of restores. Script: `recovery/old-source-repeats-a-number.sh`.
 
 On an old `source.dir` with the link down, `snapshot` printed 2 while the destination had 4, so `wait --snapshot 2` returned at once. Jumping ahead wouldn't help, since
 the recovery throws such a snapshot away. The source still takes it, but `snapshot` fails after 30 s, without a number, while a destination that could be ahead has yet to call. That is so if

@@ -1,6 +1,6 @@
 # A replaced source that returns becomes the source again
 
-Found by a tester of the core. Script: `e2e/bugs/core/old-source-takes-over-unasked.sh`.
+Found by a tester of the core. Script: `e2e/bugs/recovery/old-source-takes-over-unasked.sh`.
 
 The source is replaced with `takeover`, and files are written at the new one. The old machine then answers at the same address. If any job still pins one of
 its snapshots, or the destination has yet to reclaim one, it is the source again within seconds and nobody is asked. New jobs get its stale tree under a higher

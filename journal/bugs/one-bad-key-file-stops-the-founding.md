@@ -1,6 +1,6 @@
 # etcd read key files that the node had refused
 
-Found by a tester who read the code beside its libraries. Script: `e2e/bugs/upstream/one-bad-key-file-stops-the-founding.sh`.
+Found by a tester who read the code beside its libraries. Script: `e2e/bugs/catalog/one-bad-key-file-stops-the-founding.sh`.
 
 A catalog node got a new certificate without its key, and went on with the last good pair. When the other two restarted, it had to found, and couldn't start etcd.
 

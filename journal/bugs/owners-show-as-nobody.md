@@ -1,6 +1,6 @@
 # Other owners show as `nobody` where no privilege can be gained
 
-Part of K39, and a limit that the manual states and `run` announces. Script: `remaining/owners-show-as-nobody.sh`.
+Part of K39, and a limit that the manual states and `run` announces. Script: `jobs/owners-show-as-nobody.sh`.
 
 **Cause.** Under `no_new_privs`, a tracer or a `nosuid` `agent.dir`, the kernel grants `farsnap-enter` no capability. A mount namespace then takes a user namespace, which shows unmapped users as `nobody`. Permissions are still enforced by the true ids.
 

@@ -1,6 +1,6 @@
 # A crowd's hydrated reads wait for a cold block
 
-Script: `e2e/bugs/stalls/partly-hydrated-feed.sh`. With the link cut, each worker from the ninth on waited 5 s for hydrated bytes.
+Script: `e2e/bugs/crowd/partly-hydrated-feed.sh`. With the link cut, each worker from the ninth on waited 5 s for hydrated bytes.
 
 **The cause** was not `awaitList`, as the script guesses. A store made a file's pack only once it had all 16 blocks. Views had marked those as on their way, and asked the stores only after `flightWait`.
 

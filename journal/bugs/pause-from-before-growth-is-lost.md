@@ -7,6 +7,6 @@ It adopted the next snapshot without a `resume`, and new jobs saw that.
 
 **Fix.** A taker whose reign has no record dates such a pause by its start, and leaves it there. Any later `resume` still wins.
 
-**Test.** `e2e/bugs/machines/pause-from-before-growth-is-lost.sh` and `TestASingleSourcesPauseOutlastsSourceDirOnceThereAreSeveralMachines`.
+**Test.** `e2e/bugs/source-machines/pause-from-before-growth-is-lost.sh` and `TestASingleSourcesPauseOutlastsSourceDirOnceThereAreSeveralMachines`.
 
 **Cost.** Two small writes at that start.

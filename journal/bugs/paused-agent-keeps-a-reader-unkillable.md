@@ -1,7 +1,7 @@
 # A paused agent keeps a reader unkillable
 
 Open, as a limit of Linux. In `request_wait_answer` (`fs/fuse/dev.c`) a fatal signal withdraws a request only while no server has read it. After that the thread waits for the answer, and takes no signal.
-`e2e/bugs/remaining/paused-agent-keeps-a-reader-unkillable.sh` shows both halves: its control pauses the agent before the request, and the reader dies at once. It also checks the remedy, that killing the agent frees the reader.
+`e2e/bugs/mounts/paused-agent-keeps-a-reader-unkillable.sh` shows both halves: its control pauses the agent before the request, and the reader dies at once. It also checks the remedy, that killing the agent frees the reader.
 
 Only the keeper could act meanwhile.
 

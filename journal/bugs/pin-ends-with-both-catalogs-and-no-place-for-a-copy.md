@@ -1,6 +1,6 @@
 # A source with no place for a copy of its catalog loses its pins with both catalogs
 
-What remained of [pin-ends-with-both-catalogs-off-btrfs](pin-ends-with-both-catalogs-off-btrfs.md), **found by** its fixer. Script: `e2e/bugs/remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy.sh`.
+What remained of [pin-ends-with-both-catalogs-off-btrfs](pin-ends-with-both-catalogs-off-btrfs.md), **found by** its fixer. Script: `e2e/bugs/recovery/pin-ends-with-both-catalogs-and-no-place-for-a-copy.sh`.
 
 A `directory` source couldn't write beside its snapshots, and `catalog_copy` wasn't set. `source.dir` and all catalog nodes were then lost together, and every pin ended, against PIN1.
 On btrfs and ZFS the same befell evacuated pins, if the copy had no dataset or no room.

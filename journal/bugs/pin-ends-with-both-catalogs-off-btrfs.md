@@ -12,4 +12,4 @@ its copy, on any driver, now waits for the witnesses. One that finds a copy and 
 
 **Cost.** For `directory`, about 60 bytes an entry on the site's file system, and each snapshot waits for a second write of its tables. A source that doesn't own the parent can't put back its mtime after making that directory, which then counts as a prune, once.
 
-**Test.** `source.TestADirectorySourcesPinsOutliveBothCatalogs`, `zfs.TestAnEvacuatedPinOutlivesBothCatalogs`, each driver's `TestTheShelter…`, and `e2e/bugs/remaining/pin-ends-with-both-catalogs-off-btrfs.sh`.
+**Test.** `source.TestADirectorySourcesPinsOutliveBothCatalogs`, `zfs.TestAnEvacuatedPinOutlivesBothCatalogs`, each driver's `TestTheShelter…`, and `e2e/bugs/recovery/pin-ends-with-both-catalogs-off-btrfs.sh`.

@@ -4,4 +4,4 @@ K3, shown by a tester of restores. `pin queued` returned with all stores down, a
 grant. A named one now waits for most of them. The scheme is in [head-without-witnesses.md](../head-without-witnesses.md). The test is
 `control.TestNothingIsConfirmedBeforeMostStoresHaveIt`.
 
-Script: `e2e/bugs/history/pin-without-witnesses.sh`.
+Script: `e2e/bugs/recovery/pin-without-witnesses.sh`.

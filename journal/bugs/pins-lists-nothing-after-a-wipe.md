@@ -11,4 +11,4 @@ A tester who didn't write it found every assertion kept, and the problem before 
 
 **Cost.** `pins` waits whenever new jobs wait for the witnesses, and on a new site until the source has answered.
 
-**Test.** `lease.TestAListWaitsForThePinsThatStoresHandBack`, `control.TestWipedNodesDenyNoPin`, and `e2e/bugs/remaining/pins-lists-nothing-after-a-wipe.sh`.
+**Test.** `lease.TestAListWaitsForThePinsThatStoresHandBack`, `control.TestWipedNodesDenyNoPin`, and `e2e/bugs/recovery/pins-lists-nothing-after-a-wipe.sh`.

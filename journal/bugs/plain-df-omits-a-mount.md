@@ -1,6 +1,6 @@
 # Plain `df` omitted a mount
 
-Part of [K39](k39.md), and a limit that the manual stated. Script: `remaining/plain-df-omits-a-mount.sh`.
+Part of [K39](k39.md), and a limit that the manual stated. Script: `mounts/plain-df-omits-a-mount.sh`.
 
 **Cause.** Of the mounts of one device, GNU `df` lists the first. A later one wins only with a shorter mount point and a root that is no longer. The agent's master came first, and had the shortest root.
 

@@ -1,6 +1,6 @@
 # The manual's command doesn't build the plug-in again
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/plug-in-is-not-built-again.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/slurm/plug-in-is-not-built-again.sh`. Lines are those of d25255d.
 
 **How it showed.** The plug-in was built against an earlier Slurm's headers. After Slurm's upgrade, the `make` of `docs/slurm.md` says that it "is up to date" and exits with 0. `sbatch` then refuses
 the plug-in as incompatible, and the manual says that `slurmd` won't start. It showed 2 of 2; the control, which deletes the plug-in first, passed. The earlier headers were made by changing the version's number.

@@ -4,6 +4,6 @@
 
 **Cause**, by reading. A fault ends only if two tries fit between signals. Even those that [the agent refuses at once](frequent-signals-keep-a-lost-mapping-waiting.md) take a request and several reads in `/proc`.
 
-**Script.** `e2e/bugs/record/rapid-signals-put-off-a-faults-timeout.sh`.
+**Script.** `e2e/bugs/mounts/rapid-signals-put-off-a-faults-timeout.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -6,4 +6,4 @@
 
 **Fix.** Every read of a file with holes is fetched beforehand.
 
-**Test.** `TestAReadFromAHoleIntoItsBlocksDataFailsWhole` and `e2e/bugs/users/read-from-a-hole-is-cut-short.sh`.
+**Test.** `TestAReadFromAHoleIntoItsBlocksDataFailsWhole` and `e2e/bugs/mounts/read-from-a-hole-is-cut-short.sh`.

@@ -6,4 +6,4 @@
 
 **Fix.** It now does.
 
-**Test.** `TestAReadFromAHoleIntoItsBlocksDataFailsWhole` and `e2e/bugs/users/read-from-a-hole-outlasts-its-timeout.sh`.
+**Test.** `TestAReadFromAHoleIntoItsBlocksDataFailsWhole` and `e2e/bugs/mounts/read-from-a-hole-outlasts-its-timeout.sh`.

@@ -6,6 +6,6 @@
 
 **Fix.** It lists the names. A reader ignores any other that a taker of an earlier release sends.
 
-**Test.** `e2e/bugs/machines/reader-deletes-the-sites-json-files.sh` and `TestAReaderCopiesOnlyFarsnapsOwnFiles`.
+**Test.** `e2e/bugs/source-machines/reader-deletes-the-sites-json-files.sh` and `TestAReaderCopiesOnlyFarsnapsOwnFiles`.
 
 **Cost.** A new state file must be added to the list. `TestAReaderCopiesEachDocumentedStateFile` checks that.

@@ -8,4 +8,4 @@
 
 **Fix.** The refusal names no path.
 
-**Test.** `e2e/bugs/users/refusal-tells-a-hidden-subtree.sh`.
+**Test.** `e2e/bugs/mounts/refusal-tells-a-hidden-subtree.sh`.

@@ -10,4 +10,4 @@ a later view that takes old listings from the worker's cache.
 
 **Cost.** A read that waits asks a catalog node after 3 s, and in the end every 15 s. One whose contents are gone waits for a catalog node before it fails.
 
-**Test.** `view.TestAKnownFileReadsAfterItsTreeWasListedAgain`, and `e2e/bugs/remaining/relisted-tree-fails-known-files.sh`.
+**Test.** `view.TestAKnownFileReadsAfterItsTreeWasListedAgain`, and `e2e/bugs/recovery/relisted-tree-fails-known-files.sh`.

@@ -11,6 +11,6 @@ While a lost state may have held it for a job, it waits for `ReleaseStrays`.
 
 ca881442 recorded only the name of an unfinished adoption. Unless that has a date, each match that isn't held is now released once, in the same way.
 
-**Tests.** `TestARotationDuringARenewalLeaksNoHold`, `TestAnUnfinishedAdoptionWithOnlyANameLeaksNoHold` and `e2e/bugs/machines/renewal-during-a-rotation-leaks-a-hold.sh`.
+**Tests.** `TestARotationDuringARenewalLeaksNoHold`, `TestAnUnfinishedAdoptionWithOnlyANameLeaksNoHold` and `e2e/bugs/source-machines/renewal-during-a-rotation-leaks-a-hold.sh`.
 
 Two rotations within one command could still leak the hold of the snapshot between.

@@ -1,6 +1,6 @@
 # One reset connection makes `warm` call a hydrated file cold
 
-**Found by** the [record of clients' requests](../promise-record.md#after-the-last-fixes), with seed 130001. Script: `e2e/bugs/users/reset-makes-warm-call-a-file-cold.sh`.
+**Found by** the [record of clients' requests](../promise-record.md#after-the-last-fixes), with seed 130001. Script: `e2e/bugs/mounts/reset-makes-warm-call-a-file-cold.sh`.
 While connections were being reset, `warm` exited with 1 and said that a file was cold again. In the script `estimate` also called half of a hydrated set missing.
 
 **Cause.** Both ask each store what it has. A store whose call failed once was left out for the rest of the command.

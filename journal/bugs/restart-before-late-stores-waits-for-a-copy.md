@@ -13,7 +13,7 @@ and then the stores started. No job started until the site made another copy.
 
 **What failed.** At first the run forgot too, when the file went. A store enrols a moment before it says what it has seen, so the script still failed at times.
 
-**Tests.** `TestADirectorySourceRemembersThatItsCatalogIsNew`, `TestABackupOfAWorkingSourceDoesNotPassForNew`, and `e2e/bugs/remaining/restart-before-late-stores-waits-for-a-copy.sh`.
+**Tests.** `TestADirectorySourceRemembersThatItsCatalogIsNew`, `TestABackupOfAWorkingSourceDoesNotPassForNew`, and `e2e/bugs/recovery/restart-before-late-stores-waits-for-a-copy.sh`.
 
 ## It came back
 

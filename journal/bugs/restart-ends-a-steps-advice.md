@@ -8,4 +8,4 @@
 
 **Fix.** The step's own watcher gives the advice, and asks the agent every 2 s, as `run` does. So a step also hears that the agent is down. The agent no longer serves `Advise`.
 
-**Tests.** `TestAStepIsToldWhyItWaits`, and `e2e/bugs/users/restart-ends-a-steps-advice.sh`. d25255d has the bug too.
+**Tests.** `TestAStepIsToldWhyItWaits`, and `e2e/bugs/mounts/restart-ends-a-steps-advice.sh`. d25255d has the bug too.

@@ -1,6 +1,6 @@
 # A restart ends the renewals after a failed release
 
-**Found by** the tester of the operator's tools. Script: `e2e/bugs/machines/restart-ends-the-renewals-after-a-failed-release.sh`, also with `HANDOVER=1`.
+**Found by** the tester of the operator's tools. Script: `e2e/bugs/source-machines/restart-ends-the-renewals-after-a-failed-release.sh`, also with `HANDOVER=1`.
 
 A `release` failed, but went on behind `ssh`. After a restart the source no longer renewed its holds, and the late command ended a job's.
 

@@ -1,6 +1,6 @@
 # After a restart, a broken hold comes back as a hold on the next snapshot
 
-Found by a tester of the core. Script: `e2e/bugs/core/restart-undoes-a-break.sh`.
+Found by a tester of the core. Script: `e2e/bugs/source-holds/restart-undoes-a-break.sh`.
 
 The stores lack room to evacuate a pin, and the operator breaks its hold, as `status` suggests. Once the source has restarted, it holds the next snapshot for
 that pin, over the budget and for as long as the pin lives. That hold is never evacuated, and `holds break` only moves it to the next snapshot. The job had

@@ -1,6 +1,6 @@
 # A restarted source ends a wait early
 
-**Found by** a tester of the last changes. Script: `e2e/bugs/history/restarted-source-ends-a-wait-early.sh`.
+**Found by** a tester of the last changes. Script: `e2e/bugs/recovery/restarted-source-ends-a-wait-early.sh`.
 
 A catalog node restarted without its stores, and took snapshot 2 of a `directory` source. `snapshot --wait` waited, as it should. With the link cut and the source restarted, it said that snapshot 2 was applied.
 The catalog node was then restored, and a new job got snapshot 1.

@@ -1,6 +1,6 @@
 # A restarted taker repeated a reign
 
-**Found by** the tester of handovers and restores. Script: `e2e/bugs/machines/restarted-taker-repeats-a-reign.sh`. ca881442 doesn't have it.
+**Found by** the tester of handovers and restores. Script: `e2e/bugs/source-machines/restarted-taker-repeats-a-reign.sh`. ca881442 doesn't have it.
 
 It is [restored-place-makes-two-takers](restored-place-makes-two-takers.md), for an old taker that was dead and is started after the restore.
 

@@ -2,7 +2,7 @@
 
 *Replaced by [second-place](../second-place.md).*
 
-What remains of [restore-passes-a-late-pin-of-plain-copies](restore-passes-a-late-pin-of-plain-copies.md), **found by** its fixer. Script: `e2e/bugs/remaining/restore-is-missed-without-a-place-for-a-copy.sh`.
+What remains of [restore-passes-a-late-pin-of-plain-copies](restore-passes-a-late-pin-of-plain-copies.md), **found by** its fixer. Script: `e2e/bugs/recovery/restore-is-missed-without-a-place-for-a-copy.sh`.
 
 The source can't write beside its snapshots, and `catalog_copy` isn't set. `source.dir` and the catalog node are restored, the only store is wiped, and the worker of a newer pin is paused.
 A new job got snapshot 2, after 3 had been shown. The pin ends too, against PIN1.

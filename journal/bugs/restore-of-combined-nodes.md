@@ -4,4 +4,4 @@ K2, shown by a tester of restores. The stores' copies came back with the catalog
 is now no witness, so such a site waits for the source, or for `dismiss --witnesses`. Moving all nodes' files to new disks at once looks the same. The scheme is in
 [head-without-witnesses.md](../head-without-witnesses.md). The test is `control.TestAStoreThatWasRestoredTooIsNoWitness`.
 
-Script: `e2e/bugs/history/restore-of-combined-nodes.sh`.
+Script: `e2e/bugs/recovery/restore-of-combined-nodes.sh`.

@@ -1,6 +1,6 @@
 # A backup unpacked over source.dir loses pins
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/restore-over-source-dir-loses-pins.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/recovery/restore-over-source-dir-loses-pins.sh`. Lines are those of d25255d.
 
 **How it showed.** A `directory` source is stopped, and `tar -x` puts a backup of `source.dir` over the present one. Two pins that are newer than the backup then give `EIO`, though their copies are
 whole, and `status` says to restart those jobs. It showed 3 of 3; the control, which empties the directory first, passed. In the random run that found it, snapshots also stopped, with "a manifest is damaged".

@@ -1,6 +1,6 @@
 # A restored place ended a pause
 
-**Found by** the tester of handovers and restores. Script: `e2e/bugs/machines/restored-place-ends-a-pause.sh`.
+**Found by** the tester of handovers and restores. Script: `e2e/bugs/source-machines/restored-place-ends-a-pause.sh`.
 
 A source of several machines is paused. Only `source.catalog_copy` is restored, from a backup made after an earlier `resume`. The taker adopts snapshots again, though its `source.dir` had the pause.
 

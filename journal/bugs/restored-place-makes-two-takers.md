@@ -1,6 +1,6 @@
 # A restored place makes two takers
 
-**Found by** the tester of handovers and restores. Script: `e2e/bugs/machines/restored-place-makes-two-takers.sh`.
+**Found by** the tester of handovers and restores. Script: `e2e/bugs/source-machines/restored-place-makes-two-takers.sh`.
 
 The operator hands over from a frozen taker, and `source.catalog_copy` is then restored. The old taker wakes before the new one has looked there, which it does twice a second.
 Both then take snapshots and run `hold` and `release`. `status` may be clean, snapshots are applied late, and two trees can get one number. No wrong read was seen.

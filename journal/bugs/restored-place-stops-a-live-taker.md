@@ -1,6 +1,6 @@
 # A restored place stopped a live taker
 
-**Found by** the fixer of restores, following a tester's lead. Script and test: `e2e/bugs/machines/restored-place-stops-a-live-taker.sh`.
+**Found by** the fixer of restores, following a tester's lead. Script and test: `e2e/bugs/source-machines/restored-place-stops-a-live-taker.sh`.
 
 `source.catalog_copy` was replaced by a backup while the taker ran. It exited, saying that another machine had its address.
 

@@ -1,6 +1,6 @@
 # A restored taker emptied a late reader
 
-Left by [the fix for a reader that is up](restored-taker-empties-a-newer-reader.md). Script: `e2e/bugs/machines/restored-taker-empties-a-late-reader.sh`.
+Left by [the fix for a reader that is up](restored-taker-empties-a-newer-reader.md). Script: `e2e/bugs/source-machines/restored-taker-empties-a-late-reader.sh`.
 
 The reader with the pin's last tree started only after the restored taker had answered the destination. The pin ended with `ESTALE`. No read was wrong.
 

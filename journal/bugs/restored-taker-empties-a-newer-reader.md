@@ -1,6 +1,6 @@
 # A restored taker emptied a newer reader
 
-**Found by** the tester of the operator's tools, as a lead. Script: `e2e/bugs/machines/restored-taker-empties-a-newer-reader.sh`.
+**Found by** the tester of the operator's tools, as a lead. Script: `e2e/bugs/source-machines/restored-taker-empties-a-newer-reader.sh`.
 
 The taker, `source.catalog_copy` and the catalog nodes are restored from before a pin. A reader has kept its disk, and has the last copy of that pin's tree. The pin ended with `ESTALE`.
 

@@ -1,6 +1,6 @@
 # A restored taker emptied an unlisted reader
 
-**Found by** the tester of handovers and restores. Script: `e2e/bugs/machines/restored-taker-empties-an-unlisted-reader.sh`.
+**Found by** the tester of handovers and restores. Script: `e2e/bugs/source-machines/restored-taker-empties-an-unlisted-reader.sh`.
 
 `source.catalog_copy` and the catalog nodes are restored from before a pin. The taker has a new disk, or (`JOINED=1`) a backup from before the reader joined.
 The reader has the pin's last tree and starts first, but the pin ends with `ESTALE`. No read is wrong.

@@ -1,6 +1,6 @@
 # A restored taker emptied a reader of the last release
 
-**Found by** the tester of the source's fixes. Script: `e2e/bugs/machines/restored-taker-empties-an-unupgraded-reader.sh`.
+**Found by** the tester of the source's fixes. Script: `e2e/bugs/source-machines/restored-taker-empties-an-unupgraded-reader.sh`.
 
 The taker, `source.catalog_copy` and the catalog node are restored from before a pin, and the taker gets the newest package. The reader is up with its disk, and still runs cbeea918. The pin ends with `ESTALE`, which breaks PIN1. No read is wrong.
 

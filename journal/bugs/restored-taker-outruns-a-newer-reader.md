@@ -1,6 +1,6 @@
 # A restored taker outran a newer reader
 
-**Found by** the tester of the source's fixes. Script: `e2e/bugs/machines/restored-taker-outruns-a-newer-reader.sh`.
+**Found by** the tester of the source's fixes. Script: `e2e/bugs/source-machines/restored-taker-outruns-a-newer-reader.sh`.
 
 The taker, `source.catalog_copy` and the catalog node are restored from before a pin. The reader has kept its disk, and starts just after the taker's 10 s. The catalog node starts two snapshots later.
 The taker hands over to the reader, and the pin ends with `ESTALE` all the same. That breaks PIN1 and `docs/machines.md`. No read is wrong.

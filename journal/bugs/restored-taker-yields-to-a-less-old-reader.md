@@ -1,6 +1,6 @@
 # A restored taker yielded to a less old reader
 
-**Found by** the tester of the source's fixes. Script: `e2e/bugs/machines/restored-taker-yields-to-a-less-old-reader.sh`.
+**Found by** the tester of the source's fixes. Script: `e2e/bugs/source-machines/restored-taker-yields-to-a-less-old-reader.sh`.
 
 The taker, `source.catalog_copy`, the catalog node and one reader are restored from before a pin. That reader's backup is one snapshot newer than the taker's. A second reader, which both know, has kept its disk and starts late.
 Nobody waits for it, and the pin ends with `ESTALE`. That breaks PIN1, and "Until each reader has called, replication and new jobs wait" in `docs/machines.md`. No read is wrong.

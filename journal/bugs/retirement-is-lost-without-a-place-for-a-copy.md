@@ -2,7 +2,7 @@
 
 *Replaced by [second-place](../second-place.md).*
 
-What remains of [lost-state-forgets-an-unheard-retirement](lost-state-forgets-an-unheard-retirement.md), **found by** its fixer. Script: `e2e/bugs/remaining/retirement-is-lost-without-a-place-for-a-copy.sh`.
+What remains of [lost-state-forgets-an-unheard-retirement](lost-state-forgets-an-unheard-retirement.md), **found by** its fixer. Script: `e2e/bugs/recovery/retirement-is-lost-without-a-place-for-a-copy.sh`.
 
 The source can't write beside its snapshots, and `catalog_copy` isn't set. A site is retired while it is away, and `source.dir` is then lost. The site returns and is served, against HOLD14.
 

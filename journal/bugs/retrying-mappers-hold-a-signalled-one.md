@@ -4,6 +4,6 @@
 
 **Cause**, by reading. A signal restarts the fault, and its next try sleeps on the page behind another reader's whole timeout. The next signal is then pending, so the fault starts afresh again.
 
-**Script.** `e2e/bugs/record/retrying-mappers-hold-a-signalled-one.sh`.
+**Script.** `e2e/bugs/mounts/retrying-mappers-hold-a-signalled-one.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -6,4 +6,4 @@
 
 **Fix.** A request doesn't wait on while its thread waits for attributes.
 
-**Test.** `e2e/bugs/users/retrying-reader-holds-others-past-the-timeout.sh`.
+**Test.** `e2e/bugs/mounts/retrying-reader-holds-others-past-the-timeout.sh`.

@@ -1,6 +1,6 @@
 # `run` didn't pass on SIGTSTP
 
-**Found by** a tester of the clients, from reading. `SIGTSTP` sent to `run` alone stopped it, and its command went on. Ctrl-Z was unaffected, as it goes to the whole group. Script: `remaining/run-keeps-sigtstp.sh`.
+**Found by** a tester of the clients, from reading. `SIGTSTP` sent to `run` alone stopped it, and its command went on. Ctrl-Z was unaffected, as it goes to the whole group. Script: `jobs/run-keeps-sigtstp.sh`.
 
 **What failed.** Catching the signal, passing it on and then stopping caused two hangs in plain use: [one](quick-continue-leaves-a-job-stopped.md) and [another](ctrl-z-hangs-a-command-substitution.md).
 A handler can't tell whether a `SIGCONT` came before or after the signal.

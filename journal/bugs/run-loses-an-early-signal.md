@@ -9,4 +9,4 @@
 
 **Fix.** `Prepare` opens the relay's channel before it asks for the view, so such a signal waits there for the command. The witnesses start after the helper, so that they vouch for no signal that it has missed.
 
-**Tests.** `TestASignalJustAfterTheGrantEndsTheJob`, and `e2e/bugs/users/run-loses-an-early-signal.sh`. d25255d passes that: it has no witness, so its gap is far shorter.
+**Tests.** `TestASignalJustAfterTheGrantEndsTheJob`, and `e2e/bugs/mounts/run-loses-an-early-signal.sh`. d25255d passes that: it has no witness, so its gap is far shorter.

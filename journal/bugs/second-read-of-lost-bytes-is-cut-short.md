@@ -19,6 +19,6 @@ The keeper can't stand in, since a `stat` takes its attributes from the answer. 
 
 [Changing the call's result](lost-block-cuts-a-read-short.md) was rejected too.
 
-**Script.** `e2e/bugs/users/second-read-of-lost-bytes-is-cut-short.sh`.
+**Script.** `e2e/bugs/mounts/second-read-of-lost-bytes-is-cut-short.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -1,6 +1,6 @@
 # A second `Save` waits for a full disk
 
-Script: `e2e/bugs/stalls/second-save-blocks-on-a-full-disk.sh`.
+Script: `e2e/bugs/catalog/second-save-blocks-on-a-full-disk.sh`.
 
 **The cause.** Each `Save` queued a memory table. Once that queue is full, Pebble's `AsyncFlush` waits in `maybeInduceWriteStall`, and holds the lock that writers and `Close` need.
 

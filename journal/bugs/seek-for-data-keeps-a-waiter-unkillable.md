@@ -4,6 +4,6 @@
 
 **Cause.** The first holds the inode's lock, while the agent waits for the file's entry. Only the keeper answers such a seek without it (`seekUnknown`, in `internal/worker/fusefs/unserved.go`).
 
-**Script.** `e2e/bugs/users/seek-for-data-keeps-a-waiter-unkillable.sh`.
+**Script.** `e2e/bugs/mounts/seek-for-data-keeps-a-waiter-unkillable.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -1,6 +1,6 @@
 # A destination that was ahead got no snapshots during another's job
 
-What was left of K30, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/site-that-was-ahead-stays-stopped.sh`.
+What was left of K30, shown by a tester of the remaining bugs. Script: `e2e/bugs/sites/site-that-was-ahead-stays-stopped.sh`.
 
 `source.dir` was lost while the destination that was ahead was cut off. The source went on with the other, where a job pinned the next snapshot. After its return the first
 stayed at snapshot 2 while the other reached 17. That was against CAT17 and CAT18.

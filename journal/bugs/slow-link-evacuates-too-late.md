@@ -1,6 +1,6 @@
 # On a slow link, evacuation started too late
 
-What was left of K19, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/slow-link-evacuates-too-late.sh`.
+What was left of K19, shown by a tester of the remaining bugs. Script: `e2e/bugs/stores/slow-link-evacuates-too-late.sh`.
 
 A pin held 45 MB, which takes 150 s to cross a link of 2.4 Mbit/s, while new data filled the source in 280 s. The first evacuated megabyte arrived after 185 s, and a write at
 the source failed after 279 s. That broke HOLD8.

@@ -13,4 +13,4 @@ A Bloom filter for all users was rejected, since one could fill it for the rest.
 **Cost.** Up to 16 MB more in the state and in each store's copy. After some two million names, their heaviest user must begin some new names with `farsnap pin`. Shells and Slurm's jobs needn't.
 
 **Test.** `TestASlurmPinIsItsUsers`, `TestAnEndedNameNeverGivesANewerTree`, `TestASpentNameStaysEndedThroughAWipe`, `TestTheLargestShardIsFullFirstAndFreesNoName`, and
-`e2e/bugs/remaining/slurm-name-is-free-again.sh`.
+`e2e/bugs/pins/slurm-name-is-free-again.sh`.

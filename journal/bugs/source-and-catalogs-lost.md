@@ -1,6 +1,6 @@
 # The source's half of losing both catalogs
 
-Found by a tester of restores; K10. Script: `history/source-and-catalogs-lost.sh`.
+Found by a tester of restores; K10. Script: `recovery/source-and-catalogs-lost.sh`.
 
 The source numbered from 1 again, and nothing had the pinned trees. It now waits until the destination's stores have answered, keeps each hold that a pin names by UUID, and
 lists those again under their old numbers, oldest first. The next snapshot is numbered above all that a witness has seen. A source that had begun alone drops that catalog first.

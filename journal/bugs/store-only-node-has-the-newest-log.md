@@ -11,7 +11,7 @@ which have every confirmed head, name and `unpin`, and agents hand back the pins
 
 **Rejected.** Copying that log would let a stolen store's key write the head and the pins.
 
-**Tests.** `TestOnlyANewerWithheldLogIsALoss`, and `TestALogBehindAStoresCertificateCountsAsLost`, which replaces a test that required the wait. In `e2e/bugs/remaining`,
+**Tests.** `TestOnlyANewerWithheldLogIsALoss`, and `TestALogBehindAStoresCertificateCountsAsLost`, which replaces a test that required the wait. In `e2e/bugs/catalog`,
 `store-only-node-has-the-newest-log.sh`, and `store-only-node-has-the-newest-pins.sh`, in which three heads, two pins and an `unpin` are only in that log.
 
 **Cost.** After such a founding, nothing is released for one pin lifetime.

@@ -1,6 +1,6 @@
 # A stray destination that has gone fails every `snapshot --wait`
 
-Found by a tester of the core. Script: `e2e/bugs/core/stray-site-fails-snapshot-wait.sh`.
+Found by a tester of the core. Script: `e2e/bugs/sites/stray-site-fails-snapshot-wait.sh`.
 
 A destination of another source calls this one by mistake, and is switched off. A minute later `status` names no problem, but `snapshot --wait` exits 1 with
 that destination's conflict, and advises a `takeover` of it.

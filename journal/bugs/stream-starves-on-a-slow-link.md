@@ -1,6 +1,6 @@
 # A stream starved for half a minute on a slow link
 
-K24, shown by a tester of the remaining bugs. Script: `e2e/bugs/remaining/stream-starves-on-a-slow-link.sh`.
+K24, shown by a tester of the remaining bugs. Script: `e2e/bugs/stores/stream-starves-on-a-slow-link.sh`.
 
 On a link of 20 Mbit/s, beside an evacuation and one starting job's look-ahead, a stream got 16 MiB in 38 s, and reads of 1 MiB waited 8 to 14 s. That was against LINK3.
 

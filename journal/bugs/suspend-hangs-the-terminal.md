@@ -1,6 +1,6 @@
 # `suspend` in `farsnap shell` hung the terminal
 
-**Found by** a tester, as a lead, and shown by the workers' fixer. The inner shell stopped, `farsnap shell` waited on, and no shell read the keyboard. Script: `remaining/suspend-hangs-the-terminal.sh`. d25255d has it too.
+**Found by** a tester, as a lead, and shown by the workers' fixer. The inner shell stopped, `farsnap shell` waited on, and no shell read the keyboard. Script: `jobs/suspend-hangs-the-terminal.sh`. d25255d has it too.
 
 **Cause.** An interactive shell has a process group of its own, and stops only that. The outer shell watches only `farsnap shell`.
 

@@ -1,6 +1,6 @@
 # A takeover evicts a running job's hydrated files, for good
 
-Found by a tester of the core. Script: `e2e/bugs/core/takeover-evicts-a-jobs-files.sh`.
+Found by a tester of the core. Script: `e2e/bugs/stores/takeover-evicts-a-jobs-files.sh`.
 
 A job has warmed 100 files into two stores with `copies = 1`, which are 83% full. A new source takes over. With nothing read or fetched since, only 83 to 87 of
 the files read 30 s later, and the rest can never be fetched. Without the takeover all 100 read.

@@ -30,4 +30,4 @@ A file that has been read whole costs nothing more. Eighteen parts of 1.5 MB bro
 
 **Not covered.** `sendfile` and `splice` ask for no attributes, so no answer can fail them whole. With the link cut, `sendfile` reported the 256 KiB of 4 MiB that it had written, and the call for the rest gave `EIO`. `/proc` doesn't show the range of an asynchronous read, and the calls of 32-bit programs aren't known. Nor are [views without a timeout](lost-block-cuts-a-read-short.md).
 
-**Tests.** `TestATimeoutFailsAReadWhole`, `TestAReadThatHasCopiedSomethingWaitsOn`, `TestAPreparedReadCountsOnce` and `e2e/bugs/users/timeout-cuts-a-read-short.sh`.
+**Tests.** `TestATimeoutFailsAReadWhole`, `TestAReadThatHasCopiedSomethingWaitsOn`, `TestAPreparedReadCountsOnce` and `e2e/bugs/mounts/timeout-cuts-a-read-short.sh`.

@@ -1,7 +1,7 @@
 # Under a read timeout, a process behind a lookup died only when that failed
 
 **Found by** the author of the fix for [K25](mkdir-makes-waiters-unkillable.md). With the catalog nodes down, a process that waited for the locks of another's lookup couldn't be killed until that lookup timed out.
-Script: `remaining/timeout-keeps-waiters-unkillable.sh`.
+Script: `mounts/timeout-keeps-waiters-unkillable.sh`.
 
 **Cause.** The agent sent no lookup back in such a view. The second walk checks every cached name on its path, and a check that timed out would make the kernel forget a directory that is in use, with what is mounted below it.
 

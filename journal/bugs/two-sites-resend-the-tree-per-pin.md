@@ -1,6 +1,6 @@
 # A recovery from two destinations sends the whole tree once for each pin
 
-Found by a tester of the core. Script: `e2e/bugs/core/two-sites-resend-the-tree-per-pin.sh`.
+Found by a tester of the core. Script: `e2e/bugs/sites/two-sites-resend-the-tree-per-pin.sh`.
 
 `source.dir` is lost while jobs at two destinations pin ten alternate snapshots. The tree of 2.8 MB crossed backwards ten times, 28 MB. With all ten pins at
 one destination it crossed once. At 800 million files each copy is tens of gigabytes, and by the code snapshots and cold reads wait for them.

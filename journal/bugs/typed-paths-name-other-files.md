@@ -14,4 +14,4 @@
 
 **Fix.** A last slash matches only directories. A list's line is tried as it is written, and trimmed only if that names nothing. `--subtree /` is refused for a pin of a subtree, and so is an empty `--at`. `unpin --id` takes any spelling of a UUID.
 
-**Tests.** `TestWhatWarmTakesAPathToMean`, `TestOutcomesBecomeAStatusAndOneLine`, and `e2e/bugs/users/typed-paths-name-other-files.sh`. d25255d has the bug too.
+**Tests.** `TestWhatWarmTakesAPathToMean`, `TestOutcomesBecomeAStatusAndOneLine`, and `e2e/bugs/mounts/typed-paths-name-other-files.sh`. d25255d has the bug too.

@@ -4,6 +4,6 @@
 
 **Cause.** As for [a lost block](lost-block-cuts-a-read-short.md), the kernel drops a read's error once it has copied anything.
 
-**Script.** `e2e/bugs/users/unmount-cuts-a-read-short.sh`.
+**Script.** `e2e/bugs/mounts/unmount-cuts-a-read-short.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

@@ -4,6 +4,6 @@
 
 **Cause**, not traced. When a FUSE connection ends, the kernel gives its unanswered requests `ECONNABORTED`, and only later ones `ENOTCONN`.
 
-**Script.** `e2e/bugs/users/unmount-gives-econnaborted.sh`.
+**Script.** `e2e/bugs/mounts/unmount-gives-econnaborted.sh`.
 
 Fixed since, by [the rule for failed reads](../failed-reads.md).

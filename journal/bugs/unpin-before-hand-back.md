@@ -4,4 +4,4 @@ Found by a tester of restores. `unpin NAME` exited 0 from a restored state, and 
 one does, and so does `unpin --all`. The scheme is in [head-without-witnesses.md](../head-without-witnesses.md). The test is
 `control.TestWhatWasConfirmedOutlivesTheCatalogNodesDisks`.
 
-Script: `e2e/bugs/history/unpin-before-hand-back.sh`.
+Script: `e2e/bugs/recovery/unpin-before-hand-back.sh`.

@@ -1,7 +1,7 @@
 # `unpin NAME` succeeds and ends nothing
 
 A tester of the promises saw this once, with `go run ./e2e/record -seed 110112 -driver directory -read-only -sites 2 -for 3m -overlap 3 -longest 12s -faults lose-both,lose-both,lose-both,lose-catalogs,lose-source,lose-node,retire,resets,kill,snapshot`.
-Script: `e2e/bugs/record/unpin-outruns-the-stores-after-both-are-wiped.sh`.
+Script: `e2e/bugs/recovery/unpin-outruns-the-stores-after-both-are-wiped.sh`.
 
 A pin was made. Within ten seconds `source.dir` and all of its site's catalog nodes were wiped twice, and two stores were restarted between the wipes. An `unpin` of its name waited through all that, and exited 0.
 No node logged the pin's end. Two jobs then joined it, and it lived until it lapsed. That breaks `ended-stays-ended`. Six tries on btrfs, with one wipe or two and no store down, all held.

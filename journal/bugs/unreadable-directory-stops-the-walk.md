@@ -1,6 +1,6 @@
 # One unreadable directory keeps a snapshot from being adopted
 
-A tester of the source's answers left it as a lead. Script: `e2e/bugs/remaining/unreadable-directory-stops-the-walk.sh`.
+A tester of the source's answers left it as a lead. Script: `e2e/bugs/source-answers/unreadable-directory-stops-the-walk.sh`.
 
 The `directory` driver's walk ended at a directory or inode that was damaged, or that the source might not open. Jobs kept the last snapshot.
 

@@ -1,6 +1,6 @@
 # A restore of an upgraded place ended a pause
 
-**Found by** the tester of the source's fixes. Script: `e2e/bugs/machines/upgraded-place-ends-a-pause.sh`.
+**Found by** the tester of the source's fixes. Script: `e2e/bugs/source-machines/upgraded-place-ends-a-pause.sh`.
 
 A site's last `resume` was under cbeea918. After the upgrade `source.catalog_copy` is backed up, the operator pauses, and that place is restored. The pause ends, which breaks JOB14 and OPS14.
 

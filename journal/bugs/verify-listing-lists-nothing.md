@@ -1,6 +1,6 @@
 # verify --listing lists nothing under the directory driver
 
-Found by a tester of the operator's tools. The script is `e2e/bugs/tools/verify-listing-lists-nothing.sh`. Lines are those of d25255d.
+Found by a tester of the operator's tools. The script is `e2e/bugs/operator/verify-listing-lists-nothing.sh`. Lines are those of d25255d.
 
 **How it showed.** A plain copy is adopted, and then loses one file and gains another in a subdirectory. `verify --listing` says "sound: the newest matches the file system".
 It showed 2 of 2; the control, with the copy untouched, passed. So the one tool that could show a half-made copy that was published, or a walk that missed names, vouches for it.

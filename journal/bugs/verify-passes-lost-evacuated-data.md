@@ -1,6 +1,6 @@
 # status and verify passed over lost evacuated data
 
-Found by a tester of the operator's tools. Script: `e2e/bugs/tools/verify-passes-lost-evacuated-data.sh`.
+Found by a tester of the operator's tools. Script: `e2e/bugs/operator/verify-passes-lost-evacuated-data.sh`.
 
 Both stores were restored from before an evacuation. The pin's files gave `EIO`, `status` had no problem, and `verify` exited with 0.
 

@@ -1,6 +1,6 @@
 # `wait` returns before the stores know
 
-A tester of the promises found it with `e2e/record`, seed 150013. Script: `e2e/bugs/history/wait-returns-before-the-stores-know.sh`, which showed it in 3 of 3 runs.
+A tester of the promises found it with `e2e/record`, seed 150013. Script: `e2e/bugs/recovery/wait-returns-before-the-stores-know.sh`, which showed it in 3 of 3 runs.
 
 Under 5 s after all catalog nodes had restarted, `wait` returned snapshot 12. They were then restored together with the source, and seven new pins got snapshot 11, though every store had kept its disk.
 The script widens that gap by starting the stores late, and cuts the link in place of the source's restore. `snapshot --wait` returns early too.

@@ -4,7 +4,7 @@
 
 **Cause.** `Disk.holdings` (`internal/store/disk/holdings.go`) skips a row whose segment has gone. But `Disk.empty` may have moved that frame since the iterator began. `locate` looks again in that case. A build without the check passed 100 rounds.
 
-**Script.** `e2e/bugs/users/warm-after-evict-calls-files-cold.sh`.
+**Script.** `e2e/bugs/mounts/warm-after-evict-calls-files-cold.sh`.
 
 **Fix.** `holdings` looks again too.
 

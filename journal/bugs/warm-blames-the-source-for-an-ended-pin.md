@@ -6,4 +6,4 @@
 
 **Fix.** A batch with a failed block asks, and ends the warm with "the view's pin has ended" (`internal/worker/warm/batch.go`).
 
-**Test.** `e2e/bugs/users/warm-blames-the-source-for-an-ended-pin.sh`.
+**Test.** `e2e/bugs/mounts/warm-blames-the-source-for-an-ended-pin.sh`.

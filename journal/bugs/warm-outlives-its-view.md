@@ -8,4 +8,4 @@
 
 **Fix.** The warm takes a lease of its own. So it hears of an unnamed pin's end, and keeps a named one alive.
 
-**Test.** `e2e/bugs/users/warm-outlives-its-view.sh`.
+**Test.** `e2e/bugs/mounts/warm-outlives-its-view.sh`.

@@ -8,4 +8,4 @@
 
 **Fix.** The kernel says which mount the working directory is in. If that is a view, or has been unmounted, and the directory's path doesn't lead to it, relative paths are refused.
 
-**Test.** `TestWarmRefusesARelativePathInAViewThatItCantPlace` and `e2e/bugs/users/warm-takes-a-views-directory-for-the-top.sh`.
+**Test.** `TestWarmRefusesARelativePathInAViewThatItCantPlace` and `e2e/bugs/mounts/warm-takes-a-views-directory-for-the-top.sh`.

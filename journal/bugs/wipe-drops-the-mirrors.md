@@ -1,6 +1,6 @@
 # A wipe dropped the mirrors
 
-A tester of the core found it with `e2e/record`, seed 6. Script: `e2e/bugs/record/wipe-drops-the-mirrors.sh`.
+A tester of the core found it with `e2e/record`, seed 6. Script: `e2e/bugs/recovery/wipe-drops-the-mirrors.sh`.
 
 All voters were wiped and started, while a mirror kept running. Jobs went on, but the site never listed the mirror again, and once the grace had ended `status` said that all was well.
 No worker used the mirror, and nothing was lost. d25255d has it too. That broke CAT15 and CAT18.

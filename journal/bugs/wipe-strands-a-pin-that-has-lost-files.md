@@ -1,6 +1,6 @@
 # A wipe stranded a pin that had lost some files
 
-A tester's lead, from reading. Script: `e2e/bugs/record/wipe-strands-a-pin-that-has-lost-files.sh`.
+A tester's lead, from reading. Script: `e2e/bugs/recovery/wipe-strands-a-pin-that-has-lost-files.sh`.
 
 An evacuated pin lost one file to `holds break`, and went on being evacuated. Then all catalog nodes were wiped, and a store handed the pin back. Its job read 0 of 10 files that
 changed afterwards, and the bytes were gone for good. That broke PIN1 and HOLD9. It didn't show where the agent was first, since its copy of the pin lacks the mark.

@@ -2,7 +2,7 @@
 
 A tester of the promises found it in a record under faults, seed 71005. All catalog nodes were wiped and started, with every store sound. For a
 moment `farsnap pins` listed nothing, and a job that had waited to join a live shared pin failed with "has no live pin named …". The pin was back within three seconds.
-In `e2e/bugs/record/wiped-site-denies-a-live-pin.sh`, 6 to 14 of 16 waiting jobs fail at the first wipe, and all 16 under d25255d. None fails after a plain restart.
+In `e2e/bugs/recovery/wiped-site-denies-a-live-pin.sh`, 6 to 14 of 16 waiting jobs fail at the first wipe, and all 16 under d25255d. None fails after a plain restart.
 
 It breaks the promises that a live pin outlasts the loss of all catalog nodes, and that a new view opens or waits. Nothing is lost, and no wrong tree is shown.
 

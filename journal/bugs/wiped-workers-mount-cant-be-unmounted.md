@@ -8,4 +8,4 @@
 
 **Fix.** Without a record, root or the owner of the covered directory may unmount it. `status` counts dead mounts.
 
-**Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/users/wiped-workers-mount-cant-be-unmounted.sh`.
+**Test.** `TestADeadMountFailsUntilItIsUnmounted` and `e2e/bugs/mounts/wiped-workers-mount-cant-be-unmounted.sh`.

@@ -2,7 +2,7 @@
 # A site's only catalog node is cut off and replaced, but runs on, and lets a live pin lapse. The source restarts, and the old node
 # reaches it first, but no store. Breaks PIN1, PIN9, HOLD1. In the control the old node stays away.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/replaced.bash"
 fill && cp "$DATA/file" "$W/expected" && publish 2
 must view job 0 --pin job

@@ -2,7 +2,7 @@
 # The leading catalog node hangs as it stores a snapshot's tree, while etcd's files work. It keeps the lead, and snapshots stop.
 # When all nodes hang so, the source says that all is well. In the control nothing hangs.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../stalls/common.bash"
+. "$(dirname "$0")/../helpers/health.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --stores 2 --workers 1 --rtt 5ms

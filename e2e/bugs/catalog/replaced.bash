@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# A site whose only catalog node is replaced. Source it after ../history/common.bash.
+# A site whose only catalog node is replaced. Source it after ../recovery/common.bash.
 btrfs_source
 up --source "btrfs:$DATA" --catalogs 1 --workers 1 --rtt 2ms --pin-lifetime 15s
 start_node() { background "$FARSNAP" node --config "$1" >>"$LAB/logs/${1##*/}.log" 2>&1; }

@@ -3,7 +3,7 @@
 # site's id. The old one learns the pins from the stores, hears no renewals, and lets them lapse. On its word the source releases
 # a snapshot that a running job has. Breaks PIN1, PIN9, HOLD1. In the control the old machine stays off.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/replaced.bash"
 each kill catalog-0 $STORES worker-0
 replace_catalog

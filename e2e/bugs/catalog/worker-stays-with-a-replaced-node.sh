@@ -3,7 +3,7 @@
 # restarts. The worker turns to the old one and renews its pin there for good, so the pin lapses under a running job.
 # Breaks PIN9 and CAT16. In the control the old node stays off.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/replaced.bash"
 fill && cp "$DATA/file" "$W/expected" && publish 2
 must view job 0 --pin job

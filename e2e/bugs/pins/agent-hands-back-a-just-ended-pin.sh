@@ -2,7 +2,7 @@
 # A pin is ended while a view of it is open, and the whole site is restored before that view's agent has renewed.
 # The agent hands the pin back, which must not open its name. The control only restarts the site.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms
 back_up catalog-0 store-0

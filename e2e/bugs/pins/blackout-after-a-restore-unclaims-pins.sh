@@ -2,7 +2,7 @@
 # A name is started again after the backup, and all nodes are restored. Another name is made afresh. All nodes are then killed and started on the same disks.
 # That is a fault, and must need no owner's word. In the control nothing was restored before.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../stalls/common.bash"
+. "$(dirname "$0")/../helpers/health.bash"
 nodes=(catalog-{0,1,2} store-{0,1,2,3})
 up --source synthetic:1k --stores 4 --workers 1
 must within 60 sound

@@ -1,9 +1,9 @@
 #!/bin/bash
-# As remaining/pin-ends-with-both-catalogs-and-no-place-for-a-copy, with the stores down until the source could have begun again from
+# As recovery/pin-ends-with-both-catalogs-and-no-place-for-a-copy, with the stores down until the source could have begun again from
 # snapshot 1, which the pin has for another tree. Breaks PIN1. In the control the stores stay up.
 #   PLACE=lost   the second place is lost too
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 . "$(dirname "$0")/../helpers/late.bash"
 copies_source

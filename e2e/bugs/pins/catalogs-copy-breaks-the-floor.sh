@@ -3,7 +3,7 @@
 # beside the holds, which takes it below the floor. It keeps the copy, and breaks the hold of another job, which gets EIO.
 # Breaks HOLD9 ("no job notices") and READ2. In the control there is room for the copy above the floor.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 2G
 mkdir "$DATA/in" "$DATA/many" "$DATA/other"
 # Attributes give a small tree a catalog of 48 MB.

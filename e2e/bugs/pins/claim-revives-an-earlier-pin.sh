@@ -2,7 +2,7 @@
 # A name is ended and made again after the backup. Its owner's claim after the restore must not give the job the earlier tree.
 # The control leaves the name on its first pin, which the claim must then bring back.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms
 must on worker-0 pin train >/dev/null

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Helpers of the scripts in this folder. Source it after ../history/common.bash.
+# Helpers of the scripts in this folder. Source it after ../recovery/common.bash.
 
 fill() { head -c 4M /dev/urandom >"$DATA/$1"; }
 # lose WHO...: wipes them, and returns once jobs start again.

@@ -2,7 +2,7 @@
 # A pin is evacuated. Every hold is deleted, and source.dir and the catalog node are lost. The source's copy of the catalog has the pin's
 # tree but no held snapshot, so it isn't believed, and the pin ends. Breaks PIN1. In the control the holds stay.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/common.bash"
 rescue_site
 fill file && cp "$DATA/file" "$W/expected" && publish 2

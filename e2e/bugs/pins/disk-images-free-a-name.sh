@@ -2,7 +2,7 @@
 # Images of the whole disks of the catalog node and the store are put back, with the link up. Since they were taken, one name was ended
 # and another made, and the worker that knew is off. Neither may give a job a tree. Breaks TREE3, PIN3. The control only restarts the nodes.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms

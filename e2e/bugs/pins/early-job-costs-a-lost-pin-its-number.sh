@@ -3,7 +3,7 @@
 # pins the new tree under the old pin's number. The old pin ends. Breaks PIN1. In the control nobody is late.
 #   PLACE=lost   the second place is lost too
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 . "$(dirname "$0")/../helpers/late.bash"
 copies_source

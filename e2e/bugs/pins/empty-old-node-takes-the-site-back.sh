@@ -3,7 +3,7 @@
 # disk, and the new one is down for 15 s. The stores turn to the old one for good, so a running job's pin lapses, and its snapshot is
 # released. Breaks PIN1 and HOLD1. In the control the old machine has kept its disk.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 2ms --workers 1 --catalogs 1 --pin-lifetime 30s

@@ -2,7 +2,7 @@
 # As early-job-costs-a-lost-pin-its-number, but one store has lost its disk too, and answers first. The site passes for a new one,
 # so the new job gets the old pin's number, and the old pin ends. Breaks PIN1. In the control nobody is late.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001

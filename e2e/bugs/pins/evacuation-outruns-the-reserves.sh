@@ -2,7 +2,7 @@
 # The disk of the source's second place is full, and it releases an evacuated pin's snapshot before a copy has the tree. source.dir and
 # the catalog node are lost just then. Breaks PIN1. In the control they are lost 20 s later.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/common.bash"
 rescue_site --store-capacity 4GB
 own_place

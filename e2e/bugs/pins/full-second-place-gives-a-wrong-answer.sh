@@ -3,7 +3,7 @@
 # Then source.dir and the catalog node are restored, and the store is wiped. No job may get an older tree, and no number may be given twice.
 # Breaks B2, OPS1. In the control the disk has room.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 change() { echo "$1" >"$DATA/version" && publish $((1000 + $1)); }

@@ -2,7 +2,7 @@
 # An agent hands a pin back after a restore of all catalog nodes and stores. They are backed up again, the pin is ended, as the source hears,
 # and they are restored once more. The pin is live again, on its old snapshot. Breaks B2, PIN3. The control leaves out the first restore.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 5ms

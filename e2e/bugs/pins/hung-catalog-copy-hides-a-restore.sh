@@ -2,7 +2,7 @@
 # Directory driver. source.dir and the catalog node are restored, the only store is wiped, and reads of `catalog_copy` hang.
 # A new job gets an older snapshot than was shown. Breaks B2. In the control nothing hangs.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 change() { echo "$1" >"$DATA/version" && publish $((1000 + $1)); }

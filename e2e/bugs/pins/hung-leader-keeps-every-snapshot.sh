@@ -2,7 +2,7 @@
 # The leader's disk hangs for a minute, and is mended. The source takes the old and the new leader for two copies of the site,
 # and releases no snapshot until it is restarted. Breaks HOLD1 and PIN17. In the control a follower's disk hangs.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 2ms --workers 1 --stores 1 --pin-lifetime 10s

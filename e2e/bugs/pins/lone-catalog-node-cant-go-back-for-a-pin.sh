@@ -3,7 +3,7 @@
 # That worker is away until the node has a later tree. The source gets the pin's tree from the copy beside the holds, but the node can't go
 # back for it, so the job hangs even on a file that never changed. Breaks PIN1. In the control the worker isn't away.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 mkdir -p "$DATA/in" "$DATA/a/b"
 (cd "$DATA/a/b" && seq 3000 | xargs touch) && echo same >"$DATA/a/b/unchanged"

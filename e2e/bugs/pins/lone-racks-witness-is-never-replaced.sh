@@ -2,7 +2,7 @@
 # One rack has three stores, and two others have one each, so there are three witnesses. The lone stores die, one well after the
 # other. Most stores are still up, and new names must go on. The control loses only the first.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 up --source synthetic:1000 --catalogs 1 --stores 5 --workers 0
 racks=(a a a b c)
 for i in 0 1 2 3 4; do

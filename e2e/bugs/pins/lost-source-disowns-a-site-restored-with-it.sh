@@ -4,7 +4,7 @@
 # With OLDER=1, source.dir is restored too, from an earlier backup than the node's. In the control a pin keeps the backup's head held.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-holds/common.bash"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms
 publish 2

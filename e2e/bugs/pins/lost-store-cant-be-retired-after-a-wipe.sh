@@ -2,7 +2,7 @@
 # All catalog nodes are wiped, and one of two stores is lost for good. New jobs wait for that store, and `status` says to
 # `retire --dead` it, but `retire` knows no such node. Breaks CAT13, CAT5, and the remedy in failures.md.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --stores 2

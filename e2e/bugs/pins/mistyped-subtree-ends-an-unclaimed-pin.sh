@@ -2,7 +2,7 @@
 # After a restore of all nodes, `pin --afresh` fails for a mistyped subtree. The name's unclaimed pin must still be there to claim.
 # The control leaves that command out.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 mkdir "$DATA/old" "$DATA/new"
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms

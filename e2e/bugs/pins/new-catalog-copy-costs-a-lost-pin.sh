@@ -2,7 +2,7 @@
 # A source has no place for a copy of its catalog. source.dir and the catalog node are lost, and the operator sets catalog_copy, as `status`
 # has advised, before starting them. The stores start a few seconds later, and the pin ends. Breaks PIN1. In the control the config stays.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001

@@ -3,7 +3,7 @@
 # and the third is down for 15 s. The source has forgotten the first address, so it releases a running job's snapshot.
 # Breaks PIN1 and HOLD1. In the control the node is replaced once.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 2ms --workers 1 --catalogs 1 --pin-lifetime 30s

@@ -2,7 +2,7 @@
 # The leader's disk hangs, and a second node leads. The first goes on calling the source, which releases
 # no snapshot while it does. Breaks HOLD1 and PIN17. In the control it is a follower.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 2ms --workers 1 --stores 1 --pin-lifetime 10s

@@ -2,7 +2,7 @@
 # The source has an old copy of its catalog, which then grows, and the copy's disk fills. A pin is evacuated, source.dir is lost, and the
 # catalog node is lost before the source has recovered. The pin ends. Breaks PIN1. In the control the disk has room.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/common.bash"
 rescue_site --rate 8Mbit/s
 own_place

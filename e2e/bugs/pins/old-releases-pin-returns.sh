@@ -3,7 +3,7 @@
 # first pin is live again, and the name gives an older snapshot than it last showed. Breaks PIN3, PIN4, B2.
 #   FARSNAP_OLD=PATH   d25255d, already built. Otherwise it is built from the checkout's history
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 if [ -z "${FARSNAP_OLD:-}" ]; then
 	FARSNAP_OLD=$W/old/farsnap
 	{ mkdir "$W/old" && git archive d25255d | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build d25255d"

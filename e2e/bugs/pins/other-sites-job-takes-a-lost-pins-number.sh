@@ -4,7 +4,7 @@
 # In the control the first site starts first.
 #   PLACE=lost   the second place is lost too
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 . "$(dirname "$0")/../helpers/late.bash"
 copies_source

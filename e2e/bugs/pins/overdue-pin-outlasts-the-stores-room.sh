@@ -2,7 +2,7 @@
 # An evacuated pin is overdue, since no worker has called after a restart. It must stay while the stores have room for
 # what it needs, and end once they have none, so that the source can release its hold. The control writes too little to fill them.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 1G
 write() { head -c "$2" /dev/urandom >"$DATA/$1"; }
 write first 4M && write second 4M && write large 100M

@@ -4,7 +4,7 @@
 # and a running job's changed files give EIO. Breaks PIN1, HOLD1.
 #   CONTROL=1   the new node doesn't hang
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 2ms --workers 1 --catalogs 1 --pin-lifetime 10s

@@ -3,7 +3,7 @@
 # had reclaimed their head, and the copy beside the holds lacks it. The recovery from the site then drops the pin's tree, and the pin ends.
 # Breaks PIN1. In the control little changes, so the copy has that head.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 mkdir "$DATA/in" "$DATA/many"
 fill() { head -c 8M /dev/urandom >"$DATA/in/file"; }

@@ -3,7 +3,7 @@
 # seconds before the destination, and gives that number to a new snapshot. It then can't list the pin's again, though that is
 # held, and the pin ends. failures.md says that pinned snapshots are scanned. Breaks PIN1. In the control both are wiped.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 up --source "btrfs:$DATA" --catalogs 1 --rtt 2ms
 must view long 0 --pin long # The backup's newest snapshot stays held, so the source has no reason to wait.

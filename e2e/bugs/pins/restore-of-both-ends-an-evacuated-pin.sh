@@ -3,7 +3,7 @@
 # the pin's tree, but the source uses it only if its catalog is empty, so the pin ends. failures.md says "lost or restored".
 # Breaks PIN1. In the control both are wiped, and nothing is restored.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 mkdir "$DATA/in"
 fill() { head -c 8M /dev/urandom >"$DATA/in/file"; }

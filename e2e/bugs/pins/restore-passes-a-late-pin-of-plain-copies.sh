@@ -3,7 +3,7 @@
 # is lost, and the worker of a newer pin is away until the site has a later tree. Its hold is released meanwhile. Breaks PIN1.
 # In the control the worker isn't away.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 change() { echo "$1" >"$DATA/version" && publish $((1000 + $1)); }

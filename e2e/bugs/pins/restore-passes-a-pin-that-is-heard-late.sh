@@ -3,7 +3,7 @@
 # That worker is away until the site has a later tree. The source then doesn't go back for the pin's, though that is held. Breaks PIN1.
 # In the control the worker isn't away.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms
 must view long 0 --pin long # The backup's newest snapshot stays held, so the source has no reason to wait.

@@ -3,7 +3,7 @@
 # source restarts again. A new job gets an older snapshot than was shown. Breaks B2. In the control catalog_copy is set.
 #   PLACE=lost   the second place is lost too, and no agent remembers
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 . "$(dirname "$0")/../helpers/late.bash"
 copies_source

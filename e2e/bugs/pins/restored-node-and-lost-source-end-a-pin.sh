@@ -2,7 +2,7 @@
 # A source has no place for a copy of its catalog. source.dir is lost, and the catalog node is restored from before a pin. They start
 # before the stores and the pin's worker. A new job pins a new tree under that pin's number, and the old pin ends. Breaks PIN1, TREE7. In the control nobody is late.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001

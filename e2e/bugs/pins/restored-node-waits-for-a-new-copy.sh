@@ -2,7 +2,7 @@
 # As restored-node-and-lost-source-end-a-pin, but the stores have seen a higher number than the source gives. Unless it adopts its
 # newest copy again, no job starts until the site makes another. Breaks PIN1, PIN16. In the control nobody is late.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001

@@ -3,7 +3,7 @@
 # at once saves its old catalog over the newer copy beside the holds. A later evacuated pin, whose tree only that had, ends.
 # Breaks PIN1. In the control the earlier pin has ended before the backups.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 mkdir "$DATA/in"
 fill() { head -c 8M /dev/urandom >"$DATA/in/file"; }

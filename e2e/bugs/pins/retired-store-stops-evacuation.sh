@@ -2,7 +2,7 @@
 # After a blackout one of two stores is lost, and is retired with --dead before the other has started. That one takes it for
 # forgotten, and refuses all evacuation for a pin lifetime, so the source keeps its holds. Breaks HOLD8, HOLD9, STORE12, CAT18.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../stores/common.bash"
 btrfs_source
 fill "$DATA/in" 8 2M

@@ -3,7 +3,7 @@
 # word must not give the later pin's job the earlier tree, though the worker that had it is off.
 # The control leaves the name on its first pin.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --workers 3 --rtt 2ms
 must view stale 0 --pin train

@@ -2,7 +2,7 @@
 # One store of three is down from before a backup until the other nodes are restored from it. In between, with the link cut, a job names
 # its pin, and its worker is then off. Its next step must get no newer tree. Breaks TREE3, PIN3. The control only restarts the nodes.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --catalogs 1 --rtt 2ms

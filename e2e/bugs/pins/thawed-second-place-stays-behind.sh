@@ -2,7 +2,7 @@
 # The disk of the source's second place hangs through two snapshots, and then answers again. The copy of the catalog lacks the second,
 # under "all is well". source.dir and the catalog node are lost, and a pin on it ends. Breaks PIN1. In the control the disk doesn't hang.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 fill "$DATA/f" && publish 1001

@@ -4,7 +4,7 @@
 #   LOST=place   it works, and is lost at the restore
 #   LOST=both    source.dir is lost with it
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../source-holds/common.bash"
 copies_source
 change() { echo "$1" >"$DATA/version" && publish $((1000 + $1)); }

@@ -2,7 +2,7 @@
 # While `retire` waits for a store to hand over, all catalog nodes are wiped and the store restarts. Nobody remembers the retirement,
 # and `retire` waits for ever. Breaks STORE17, CAT13. The control wipes nothing.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../stores/common.bash"
 btrfs_source
 fill "$DATA/in" 20 100K

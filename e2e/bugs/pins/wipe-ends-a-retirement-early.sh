@@ -2,7 +2,7 @@
 # All catalog nodes are wiped while `retire` waits for a store to hand over. It then says that the store is retired and can be
 # stopped, though nothing was handed over, and the store never does so. Breaks STORE17, B7.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../stores/common.bash"
 btrfs_source
 fill "$DATA/in" 20 100K

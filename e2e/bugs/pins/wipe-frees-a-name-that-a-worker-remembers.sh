@@ -3,7 +3,7 @@
 # that has ended, and one whose job began with the link cut and is between two steps. Both get a newer tree.
 # Breaks TREE3 and PIN3. In the control the data is restored from a backup that lacks both names.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --rtt 2ms --workers 1 --catalogs 1 --stores 1

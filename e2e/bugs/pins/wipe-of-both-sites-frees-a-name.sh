@@ -2,7 +2,7 @@
 # source.dir, the catalog node and the store are all lost, and the only worker that knew a name is off. Its job's next step
 # must get no newer tree, while shells and jobs without a name go on. Breaks TREE3, PIN3. In the control the store keeps its disk.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source 300M
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms

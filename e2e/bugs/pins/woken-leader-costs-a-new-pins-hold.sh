@@ -4,7 +4,7 @@
 # the job's cold files give EIO. Breaks PIN1, HOLD1.
 #   CONTROL=1   the old leader doesn't wake
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 echo 0 >"$DATA/version"
 up --source "btrfs:$DATA" --workers 1

@@ -5,7 +5,7 @@
 #   EVACUATED=1   the pin has been evacuated; the copy beside the holds has its tree, and isn't used
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-holds/common.bash"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 mkdir "$DATA/in"
 fill() { head -c 8M /dev/urandom >"$DATA/in/file"; }

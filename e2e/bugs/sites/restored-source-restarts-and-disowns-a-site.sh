@@ -3,7 +3,7 @@
 # refused, and starts no job until `takeover`. Breaks SRC2 and CAT18. In the control the source doesn't restart.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../source-holds/common.bash"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms
 second_site b

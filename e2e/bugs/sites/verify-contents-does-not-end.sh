@@ -3,7 +3,7 @@
 # A store has a block of a version that is no longer held. `verify --contents` waits on that for as long. Breaks OPS9.
 # In the control the site isn't restored.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 btrfs_source
 echo 1 >"$DATA/version"
 up --source "btrfs:$DATA" --catalogs 1 --stores 1 --rtt 2ms

@@ -2,7 +2,7 @@
 # Directory driver on plain copies. A sector of an older, pinned copy goes bad. A job on the newer copy, which is sound, gets EIO
 # for that file, since the source reads an unchanged file only from the oldest hold that has it. Breaks READ2, READ7.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../source-answers/common.bash"
+. "$(dirname "$0")/common.bash"
 FS=$W/fs
 must truncate -s 100M "$FS.img"
 must mkfs.ext4 -q -b 4096 "$FS.img"

@@ -4,7 +4,7 @@
 # it no longer looks for the copy, and takes it for deleted. In the control `follow` has the real path.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-. "$(dirname "$0")/../machines/rotation.bash"
+. "$(dirname "$0")/../source-machines/rotation.bash"
 copies_source
 disk "$W/mnt/pool" 100M
 COPIES=$W/mnt/pool/snapshots

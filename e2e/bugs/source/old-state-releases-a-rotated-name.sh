@@ -4,7 +4,7 @@
 # pruned. The source runs `release` on hourly.1, which is now a job's snapshot, and the site prunes that. In the control the source only restarts.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-. "$(dirname "$0")/../machines/rotation.bash"
+. "$(dirname "$0")/../source-machines/rotation.bash"
 copies_source
 rotate
 small_up --source "directory:$COPIES/hourly.*"

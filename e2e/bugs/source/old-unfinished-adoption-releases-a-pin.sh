@@ -3,7 +3,7 @@
 # The source starts while the destination is out of reach, and releases that snapshot as abandoned. In the control the backup is made after the adoption.
 #   RENAME=1   only source.dir is restored, and the site has renamed the snapshot
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/common.bash"
 back_up_all() { back_up source && must cp -a "$place" "$W/backup-place"; }
 copies_source

@@ -4,7 +4,7 @@
 # for its own. So replication stops until a takeover, and the job's cold reads wait. In the control the names don't rotate meanwhile.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-. "$(dirname "$0")/../machines/rotation.bash"
+. "$(dirname "$0")/../source-machines/rotation.bash"
 copies_source
 rotate
 small_up --source "directory:$COPIES/hourly.*"

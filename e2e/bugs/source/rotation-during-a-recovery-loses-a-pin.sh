@@ -4,7 +4,7 @@
 # In the control the names rotate after the walk.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-. "$(dirname "$0")/../machines/rotation.bash"
+. "$(dirname "$0")/../source-machines/rotation.bash"
 copies_source
 mkdir "$DATA/many" && (cd "$DATA/many" && seq 20000 | xargs touch)
 rotate && cp "$DATA/file" "$W/truth/file" && rm -r "${DATA:?}/many"

@@ -4,7 +4,7 @@
 # prunes what isn't held after 30 s. In the control the names rotate just after the command.
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/common.bash"
-. "$(dirname "$0")/../machines/rotation.bash"
+. "$(dirname "$0")/../source-machines/rotation.bash"
 copies_source
 rotate && cp "$DATA/file" "$W/truth/file"
 small_up --source "directory:$COPIES/hourly.*"

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
 . "$(dirname "$0")/common.bash"
-. "$(dirname "$0")/../machines/rotation.bash"
+. "$(dirname "$0")/../source-machines/rotation.bash"
 copies_source
 disk "$W/mnt/pool" 100M
 COPIES=$W/mnt/pool/snapshots

@@ -3,7 +3,7 @@
 # spellings, and kills and restarts the stores in turn. That rack is lost as soon as `status` says that all is well, with the source down.
 # The control loses none.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../wrong/common.bash"
+. "$(dirname "$0")/../helpers/deployed.bash"
 btrfs_source 1G
 for dir in evacuated hydrated; do fill "$DATA/$dir" 100 64K && sums "$DATA/$dir" >"$W/$dir"; done
 describe "hold_budget = '1 MB'

@@ -3,7 +3,7 @@
 # a hold that its catalog lacks, and calls no version gone. No store then asks another for an evacuated file's map, and reads of its holes wait.
 # In the control it is killed while idle.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../stalls/common.bash"
+. "$(dirname "$0")/../helpers/health.bash"
 btrfs_source 600M
 must python3 - "$DATA/sparse" <<'PY'
 import os, sys

@@ -2,7 +2,7 @@
 # A machine has two stores, each at another of its addresses, and a second machine has one. A pin is evacuated and the first
 # machine is lost, which takes both copies of a third of the files. In the control its stores give the same address.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../wrong/common.bash"
+. "$(dirname "$0")/../helpers/deployed.bash"
 refused() { broken "$*"; }
 btrfs_source 400M
 fill "$DATA/in" 60 300K

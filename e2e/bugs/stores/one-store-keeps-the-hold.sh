@@ -2,7 +2,7 @@
 # A site with one store is over its budget. The hold must stay, and `status` and `doctor` must name a remedy that works.
 # The control accepts one copy from the start.
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../wrong/common.bash"
+. "$(dirname "$0")/../helpers/deployed.bash"
 btrfs_source 1G
 fill "$DATA/in" 40 128K
 sums "$DATA/in" >"$W/sums"

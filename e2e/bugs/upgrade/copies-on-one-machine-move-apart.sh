@@ -3,7 +3,7 @@
 # the old agent made. One machine is lost as soon as `status` says that all is well, with the source down. The control loses none.
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../wrong/common.bash"
+. "$(dirname "$0")/../helpers/deployed.bash"
 FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"
 btrfs_source 1G

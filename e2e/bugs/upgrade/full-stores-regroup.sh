@@ -5,7 +5,7 @@
 #   IDLE=1             with that, no cold reads
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../wrong/common.bash"
+. "$(dirname "$0")/../helpers/deployed.bash"
 FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"
 [ -n "${EVACUATED:-}" ] || said=$(env EVACUATED=1 FARSNAP_OLD=$FARSNAP FARSNAP=$TESTED "$0") || verdict $? "${said##*$'\n'}"

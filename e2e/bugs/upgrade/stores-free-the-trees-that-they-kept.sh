@@ -3,7 +3,7 @@
 # they must keep it until the source has its copy, and then free the room. The pin must then outlast both catalogs. The control unblocks the copy first.
 #   FARSNAP_OLD=PATH   that release, already built
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../history/common.bash"
+. "$(dirname "$0")/../recovery/common.bash"
 . "$(dirname "$0")/../pins/common.bash"
 NEW=$FARSNAP FARSNAP=${FARSNAP_OLD:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive c593eaaa | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build c593eaaa"

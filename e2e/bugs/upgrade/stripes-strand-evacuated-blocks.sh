@@ -3,7 +3,7 @@
 # so they must be indexed again, and moved. The control restarts the same program.
 #   FARSNAP_DEC6A904=PATH   that commit, already built
 . "$(dirname "$0")/../lib.sh"
-. "$(dirname "$0")/../wrong/common.bash"
+. "$(dirname "$0")/../helpers/deployed.bash"
 control || FARSNAP=${FARSNAP_DEC6A904:-$W/old/farsnap}
 [ -x "$FARSNAP" ] || { mkdir "$W/old" && git archive dec6a904 | tar -x -C "$W/old" && go build -C "$W/old" -o farsnap ./cmd/farsnap; } || broken "build dec6a904"
 btrfs_source 1G
