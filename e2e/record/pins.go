@@ -68,6 +68,7 @@ func (s *site) change(rng *rand.Rand, kind string, l *lease, args ...string) boo
 	var pin pinned
 	var refusal error
 	e := event{Kind: kind, Site: s.name, Lease: l.id, Like: l.like, Name: l.name, Start: now()}
+	s.rec.add(event{Kind: "begun", Lease: l.id, Name: kind, Subtree: l.subtree, Start: e.Start}) // The recorder may lose its power too.
 	var racers sync.WaitGroup
 	defer racers.Wait()
 	for i := 0; i < 3 && kind == "pin" && l.unused; i++ { // Any of a job's workers may be the one that makes its pin.

@@ -30,11 +30,9 @@ func (r *run) leaveOthersMounts() {
 	}
 }
 
-func (r *run) setUp() {
-	r.leaveOthersMounts()
-	sh("ip", "link", "set", "lo", "up")
-	sh("mkdir", r.path("logs"), r.path("at"), r.path("backups"))
-	r.tree, r.source = newTree(r), &machine{run: r, name: "source", verb: "source", port: sourcePort}
+// layOut names the machines, and gives them their ports.
+func (r *run) layOut() {
+	r.source = &machine{run: r, name: "source", verb: "source", port: sourcePort}
 	r.addReaders()
 	port := sourcePort
 	for _, name := range []string{"x", "y"}[:r.options.sites] {
@@ -72,6 +70,14 @@ func (r *run) setUp() {
 			}
 		}
 	}
+}
+
+func (r *run) setUp() {
+	r.leaveOthersMounts()
+	sh("ip", "link", "set", "lo", "up")
+	sh("mkdir", r.path("logs"), r.path("at"), r.path("backups"))
+	r.tree = newTree(r)
+	r.layOut()
 	r.writeConfigs()
 	go r.serveLink()
 	for _, m := range r.machines() {
