@@ -31,18 +31,22 @@ const startingUp = 3000
 // stops are the kinds of fault that can stop an agent.
 var stops = []string{"kill", "term", "offline", "crash-loop", "kill-peers", "cache-power"}
 
-func judgeFile(path string) int {
+// readRecord stops at a line that was cut short.
+func readRecord(path string) (record []event) {
 	f, err := os.Open(path)
 	must(err)
 	defer f.Close()
-	var record []event
 	for in := json.NewDecoder(f); ; {
 		var e event
 		if in.Decode(&e) != nil {
-			break
+			return record
 		}
 		record = append(record, e)
 	}
+}
+
+func judgeFile(path string) int {
+	record := readRecord(path)
 	j := judgeRecord(record)
 	for _, name := range slices.Sorted(maps.Keys(j.counts)) {
 		fmt.Printf("%s: %d; ", name, j.counts[name])
