@@ -154,7 +154,10 @@ func TestAShuffledReadOfAWholeFileSoonStopsWaiting(t *testing.T) {
 func TestLookAheadStaysWithinItsBudget(t *testing.T) {
 	withRig(t, Scenario{Workers: 1, Files: 1e5}, func(r rig) {
 		var files []*tree.Entry
-		r.layOut(func(t madeTree) { files = t.files("%d", 3500, 1<<20) })
+		r.layOut(func(t madeTree) {
+			t.incompressible = true // Or all of them would fit in the budget.
+			files = t.files("%d", 3500, 1<<20)
+		})
 		rand.New(rand.NewPCG(1, 2)).Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 		r.readAll(0, files[:300])
 		stats, link := r.settled(0)

@@ -12,7 +12,8 @@ import (
 // madeTree is a namespace that a test lays out itself.
 type madeTree struct {
 	*namespace
-	byPath map[string]*tree.Entry
+	byPath         map[string]*tree.Entry
+	incompressible bool
 }
 
 // layOut gives the site another tree, before any view has read.
@@ -59,6 +60,9 @@ func (t madeTree) add(name string, mode uint32, size int64) *tree.Entry {
 
 func (t madeTree) enter(link tree.Link, mode uint32, size int64) *tree.Entry {
 	ino := tree.Root + 1 + tree.Ino(len(t.entries))
+	if t.incompressible {
+		ino += dataDir // See wireLength.
+	}
 	e := &tree.Entry{Link: link, Attr: tree.Attr{FileID: tree.FileID{Ino: ino}, Mode: mode, Size: size, Version: version}}
 	t.entries[ino], t.children[link.Parent] = e, append(t.children[link.Parent], e)
 	return e
