@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"runtime/pprof"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/google/uuid"
@@ -89,6 +91,7 @@ func (j *job) readThrough(view *client.FS) (right, gone int64) {
 	var rights, gones atomic.Int64
 	var readers errgroup.Group
 	readers.SetLimit(32)
+	logStacks := sync.OnceFunc(func() { _ = pprof.Lookup("goroutine").WriteTo(t.Output(), 1) })
 	for name, entry := range truth.Walk(&top) {
 		name, file := path.Clean(strings.TrimPrefix(name, j.subtree+"/")), *entry
 		if want = append(want, name); !file.IsRegular() {
@@ -99,6 +102,9 @@ func (j *job) readThrough(view *client.FS) (right, gone int64) {
 			if errors.Is(err, client.ErrGone) {
 				gones.Add(1)
 				return nil
+			}
+			if err != nil {
+				logStacks() // Other reads are still waiting.
 			}
 			rights.Add(1)
 			assert.True(t, err != nil || int64(len(data)) == j.c.fs.cut(file.Size) && file.Has(data, 0), "wrong bytes in %q", name)

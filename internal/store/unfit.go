@@ -59,6 +59,7 @@ func (s *Store) watchLink(ctx context.Context) {
 			err = fmt.Errorf("%s doesn't answer", s.finder.Machines().Taker)
 		}
 		s.setTrouble(ctx, "reach the source", "check the link, the source, and destination.source on this node", err)
+		s.setTrouble(ctx, "get blocks from the source, and connects afresh", "if this lasts, restart the store and then the source", s.link.Hang())
 	}
 }
 

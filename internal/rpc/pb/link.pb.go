@@ -209,6 +209,7 @@ func (x *LinkAsks) GetOverdue() []uint64 {
 type LinkStalls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tickets       []uint64               `protobuf:"varint,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	Held          bool                   `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"` // the source waits for this store: for a receipt, or for room in its window
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +249,13 @@ func (x *LinkStalls) GetTickets() []uint64 {
 		return x.Tickets
 	}
 	return nil
+}
+
+func (x *LinkStalls) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // LinkAsk requests blocks. Without `ids`, it moves tickets that are still queued
@@ -819,10 +827,11 @@ const file_farsnap_v4_link_proto_rawDesc = "" +
 	"\x04asks\x18\x03 \x03(\v2\x13.farsnap.v4.LinkAskR\x04asks\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x03R\abacklog\x12 \n" +
 	"\vdestination\x18\x06 \x01(\tR\vdestination\x12\x18\n" +
-	"\aoverdue\x18\a \x03(\x04R\aoverdue\"&\n" +
+	"\aoverdue\x18\a \x03(\x04R\aoverdue\":\n" +
 	"\n" +
 	"LinkStalls\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x04R\atickets\"\xdc\x01\n" +
+	"\atickets\x18\x01 \x03(\x04R\atickets\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\"\xdc\x01\n" +
 	"\aLinkAsk\x12'\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x11.farsnap.v4.ClassR\x05class\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -51,6 +52,17 @@ func Local(address string) []grpc.DialOption {
 // Watchful is an option of Dial that ends a connection to a silent server even while no call is under way.
 var Watchful = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout, PermitWithoutStream: true})
 
+// NoReplay is an option of every connection. It lets a caller stop sending once a Send has failed, and count on Recv to fail too.
+// Even with retries disabled, gRPC's Recv starts a call afresh whose header never left, with only the messages sent so far.
+var NoReplay = grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn,
+	method string, open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	if desc.ClientStreams {
+		options = append(slices.Clip(options), grpc.MaxRetryRPCBufferSize(0))
+	}
+	return open(ctx, desc, conn, method, options...)
+})
+
 // Dial returns a connection of its own to the server with that role. It
 // connects on first use, and again whenever it has to.
 func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
@@ -58,6 +70,7 @@ func (id *Identity) Dial(address string, server pki.Role, extra ...grpc.DialOpti
 		grpc.WithTransportCredentials(id.newCredentials(context.Background(), id.ClientTLS(server))),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
+		NoReplay,
 		grpc.WithIdleTimeout(0),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: ConnectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),

@@ -18,7 +18,7 @@ func (s *Server) stalls(se *session, overdue []uint64, now time.Time) *pb.LinkSt
 	s.applyEventsLocked() // They may have the receipt for an answer.
 	overdue = slices.DeleteFunc(overdue, func(ticket uint64) bool { return se.requests[ticket] != nil })
 	if len(overdue) == 0 {
-		return &pb.LinkStalls{}
+		return &pb.LinkStalls{Held: se.held()}
 	}
 	spare := len(s.started) <= maxReads/spareShare && s.readBytes <= maxReadBytes/spareShare
 	moving := map[uint64]bool{}
@@ -42,5 +42,11 @@ func (s *Server) stalls(se *session, overdue []uint64, now time.Time) *pb.LinkSt
 			}
 		}
 	}
-	return &pb.LinkStalls{Tickets: slices.DeleteFunc(overdue, func(ticket uint64) bool { return moving[ticket] })}
+	return &pb.LinkStalls{Tickets: slices.DeleteFunc(overdue, func(ticket uint64) bool { return moving[ticket] }), Held: se.held()}
+}
+
+// held reports whether the session waits for its store, and not for its turn or the disk. Only the store
+// can tell whether that is a slow link, on which bytes keep coming, or a session that has hung.
+func (se *session) held() bool {
+	return se.inFlight > se.reading || len(se.parked) > 0 && se.reading == 0
 }

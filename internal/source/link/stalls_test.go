@@ -25,15 +25,18 @@ func TestOnlyLostRequestsAndAFewHungReadsAreCalledStalled(t *testing.T) {
 		}
 	}
 	stalled := func(at time.Time) []uint64 { return s.stalls(se, []uint64{1}, at).Tickets }
+	held := func() bool { return s.stalls(se, []uint64{1}, time.Now()).Held }
 	began, late := time.Now(), time.Now().Add(time.Hour)
 
 	assert.NotEmpty(t, stalled(began), "it never came")
 	ask(1, 1)
 	assert.Empty(t, stalled(late), "it is queued")
+	assert.True(t, held(), "the store has no lane")
 	l := &lane{wake: make(chan struct{}, 1)}
 	require.NoError(t, s.addLane(se, l))
 	assert.Empty(t, stalled(began), "its read has just begun")
 	assert.NotEmpty(t, stalled(late), "its read hangs")
+	assert.False(t, held(), "the source waits for its disk")
 	ask(2, maxReads)
 	assert.Empty(t, stalled(late), "the disk has enough to do")
 
@@ -42,6 +45,7 @@ func TestOnlyLostRequestsAndAFewHungReadsAreCalledStalled(t *testing.T) {
 	assert.Empty(t, stalled(late), "its answer waits to be sent")
 	s.takeBatch(se, l)
 	assert.Empty(t, stalled(late), "its answer is on the link")
+	assert.True(t, held(), "the store has sent no receipt")
 	require.NoError(t, s.acknowledge(se, l))
 	assert.NotEmpty(t, stalled(late), "the store has lost its answer")
 

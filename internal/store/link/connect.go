@@ -209,6 +209,7 @@ func (m *machine) deliver(batch *pb.LinkReplies, frames mem.BufferSlice) error {
 func (m *machine) claim(batch *pb.LinkReplies, frames mem.BufferSlice) ([]*Fetch, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.hang = nil
 	for i, ticket := range batch.Tickets {
 		if f, got := m.asked[ticket], block.Frame(frames[i].ReadOnlyData()).ID(); f != nil && f.id != got {
 			return nil, fmt.Errorf("%w: the source sent %v for %v", block.ErrDamaged, got, f.id)

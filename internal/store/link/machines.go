@@ -66,6 +66,7 @@ type machine struct {
 	cancelled []uint64
 	doubts    []*Fetch // that all machines have doubted
 	overdue   overdue
+	hang      error // see Client.Hang
 
 	toldBacklog int64
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,9 +26,10 @@ type lossySource struct {
 	pb.UnimplementedLinkServer
 	behind                    pb.LinkClient
 	drop, requests, questions atomic.Int64
+	swallows                  atomic.Bool // all replies
 }
 
-func relay[In, Out any](near grpc.BidiStreamingServer[In, Out], open func(context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[In, Out], error), edit func(*In)) error {
+func relay[In, Out any](near grpc.BidiStreamingServer[In, Out], open func(context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[In, Out], error), edit func(*In), passes func() bool) error {
 	far, err := open(near.Context())
 	if err != nil {
 		return err
@@ -43,12 +45,14 @@ func relay[In, Out any](near grpc.BidiStreamingServer[In, Out], open func(contex
 		if err != nil {
 			return err
 		}
-		_ = near.Send(out)
+		if passes() {
+			_ = near.Send(out)
+		}
 	}
 }
 
 func (s *lossySource) Carry(stream pb.Link_CarryServer) error {
-	return relay(stream, s.behind.Carry, func(*pb.LinkReceipt) {})
+	return relay(stream, s.behind.Carry, func(*pb.LinkReceipt) {}, func() bool { return !s.swallows.Load() })
 }
 
 func (s *lossySource) Ask(stream pb.Link_AskServer) error {
@@ -60,7 +64,7 @@ func (s *lossySource) Ask(stream pb.Link_AskServer) error {
 		if len(batch.Asks) > 0 && s.drop.Add(-1) >= 0 {
 			batch.Asks = nil
 		}
-	})
+	}, func() bool { return true })
 }
 
 // dialLossy returns a client of a source that reads so many bytes a second, and has no files.
@@ -115,9 +119,57 @@ func TestARequestThatWaitsItsTurnIsNotMadeAgain(t *testing.T) {
 func TestASessionEndsIfTheSourceAnswersNoQuestion(t *testing.T) {
 	c := (&Client{}).newMachine("")
 	c.asked[1] = &Fetch{gap: firstGap}
-	for range firstGap + deafRounds - 1 {
+	for range firstGap + hungRounds - 1 {
 		require.NoError(t, c.findOverdue())
 		c.nextBatch()
 	}
 	assert.ErrorIs(t, c.findOverdue(), errDeaf)
+}
+
+func TestASessionEndsIfItsRequestsDoNotGoOut(t *testing.T) {
+	c := &Client{quota: 1}
+	m := c.newMachine("")
+	c.machines = []*machine{m}
+	f := c.Fetch(block.ID{}, pb.Class_CLASS_WAITED, "job", nil)
+	for range hungRounds - 1 {
+		require.NoError(t, m.findOverdue())
+		require.NoError(t, c.Hang())
+	}
+	assert.ErrorIs(t, m.findOverdue(), errMute)
+	assert.ErrorIs(t, c.Hang(), errMute)
+	f.Cancel()
+	assert.NoError(t, c.Hang())
+}
+
+func TestASessionEndsOnlyIfTheSourceWaitsForItAndNothingComes(t *testing.T) {
+	for name, test := range map[string]struct {
+		held, flowing bool
+		want          error
+	}{
+		"its turn hasn't come": {},
+		"the link is slow":     {held: true, flowing: true},
+		"it has hung":          {held: true, want: errHeld},
+	} {
+		m := (&Client{}).newMachine("")
+		m.asked[1] = &Fetch{gap: firstGap}
+		var err error
+		for round := 0; err == nil && round < 10*hungRounds; round++ {
+			if test.flowing && round%(hungRounds-1) == 0 {
+				m.batches.Add(1)
+			}
+			if err = m.findOverdue(); m.nextBatch() != nil {
+				m.repeat(&pb.LinkStalls{Held: test.held})
+			}
+		}
+		assert.Equal(t, test.want, err, name)
+	}
+}
+
+func TestAStoreLearnsThatItsLanesCarryNothing(t *testing.T) {
+	c, source := dialLossy(t, 0)
+	source.swallows.Store(true)
+	var answers atomic.Int64
+	fetchOne(c, &answers)
+	roundsUntil(t, c, func() bool { return errors.Is(c.Hang(), errHeld) })
+	assert.Zero(t, answers.Load())
 }

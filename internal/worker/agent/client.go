@@ -53,7 +53,7 @@ func Dial(cfg *config.Config) (*Client, error) {
 	}
 	var used atomic.Bool
 	conn, err := grpc.NewClient("passthrough:///agent", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(wire.MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(wire.MaxMessageSize)), wire.NoReplay,
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 			if used.Swap(true) {
 				return local.Dial("unix", cfg.Agent.Socket)
