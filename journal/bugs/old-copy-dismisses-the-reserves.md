@@ -8,10 +8,10 @@ If those are lost before the recovery ends, an evacuated pin gives `ESTALE`. It 
 
 **Promise.** A live pin outlasts the loss of all catalog nodes (PIN1).
 
-**Cause.** `catalogCopyLocked` in `internal/source/backup.go` takes any copy for enough unless this run has failed to save one. A source that is recovering doesn't try.
+**Cause.** The source took any copy for enough unless that run had failed to save one, and a source that is recovering doesn't try.
 
-**Fix.** A copy suffices only once every destination has listed its pins, no recovery or rescue is due, and it has the trees of all evacuations. A `directory` source's must have the newest. Until then the reserves stay as they are.
+**Fix.** A copy suffices only once every destination has listed its pins, no recovery or rescue is due, and it has the trees of all evacuations (`catalogCopiedLocked` in `internal/source/backup.go`).
 
-**Cost.** After the copy is mended, reserves stay for as long as any destination is silent, or in its grace after a restore.
+**Since then** [the reserves have gone](../no-reserves.md). An evacuated pin's hold now waits for the copy in their place, so the script fills the copy's disk, and the pin must still read.
 
-**Test.** `TestABackupSufficesOnlyIfItIsKnownToServeEveryPin`.
+**Test.** The script, and `TestABackupSufficesOnlyIfItIsKnownToServeEveryPin`.

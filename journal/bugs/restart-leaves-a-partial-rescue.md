@@ -8,12 +8,12 @@ All catalog nodes restart during the evacuation of a pruned pin that doesn't fit
 **Fix.** Each try that a pin comes to rely on now asks for a new record on the witnesses, so a state that has forgotten one lacks their revision. `~remembered` says since when every restart has been vouched for by most of them, with no sign of a loss.
 A rescue gives back the tries from then on. After a wipe, a restore, `dismiss --witnesses` or the upgrade it spares all earlier ones, as before.
 
-Nothing waits for that record, which takes one round of the witnesses. To lose a try now, the catalog nodes must be put back from disk images that were made before it ended, having died within that round, or with most witnesses down ever since. The pin must also be pruned, and no longer fit.
+At first nothing waited for that record, so disk images could still hide a try. [A pin now waits for one witness](../witnessed-tries.md).
 
 | Rejected | Why |
 |---|---|
 | Ask the stores whether the old labels are whole | A whole copy with an unreadable block, or with a disk lost since, looks partial |
 | A label that says "whole" | It changes the stores' format, and needs every store's answer |
-| Let an arrival wait for the witnesses | Two stores of five would no longer do to save the source from filling |
+| Let an arrival wait for most witnesses | Two stores of five would no longer do to save the source from filling |
 
 **Test.** The script, and `TestARescueGivesUpATryFromBeforeARestartOnlyIfThatWasNoRestore`.

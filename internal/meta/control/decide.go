@@ -124,7 +124,7 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 		} else if !proven && unvouched(tx) && (slices.ContainsFunc(listed, stores.restored) || inEpoch(tx, passedKey)) {
 			k.n.startGrace(tx, getRestore(tx)) // Only agents know the pins that were made since the backup, if there was one.
 		}
-		vouchForTries(tx, recalls(custody, intact) && !fromBackup(tx))
+		vouchForTries(tx, recallsTries(custody, intact) && getInt(tx, droppedKey) == 0 && !fromBackup(tx))
 		setVouched(tx)
 	}
 	return nil
@@ -132,20 +132,28 @@ func (k *keeper) vouch(tx *quorum.Tx, custody *pb.Custody, listed []string, stor
 
 // confirm finishes the changes that enough stores have, and chooses the voters. It returns what the rest wait for.
 func (k *keeper) confirm(tx *quorum.Tx, custody *pb.Custody, chosen []string, stores standings) *pb.Problem {
-	confirmed := func(p pending) bool {
-		return !k.unmarked && confirms(custody, func(name string) bool { return stores[name].has >= p.revision })
+	confirmed := func(key string, p pending) bool {
+		has := func(name string) bool { return stores[name].has >= p.revision }
+		if isTriedKey(key) { // Two stores of five must do to save the source from filling.
+			return slices.ContainsFunc(custody.Voters, has)
+		}
+		return !k.unmarked && confirms(custody, has)
 	}
 	cleared, newest := 0, int64(0)
 	for key, p := range k.pending {
 		mark := &wrapperspb.UInt64Value{}
 		switch {
-		case key == custodyKey || !confirmed(p):
+		case key == custodyKey || !confirmed(key, p):
 		case key == nextKey:
 			advanceHead(tx, p.mark)
 			newest = max(newest, p.revision)
 		case cleared == 5*batch:
 			monitor.Signal(k.wake)
-		case tx.Get(unwitnessedPrefix+key, mark) && mark.Value == p.mark:
+		case !tx.Get(unwitnessedPrefix+key, mark) || mark.Value != p.mark:
+		case isTriedKey(key):
+			tx.Put(unwitnessedPrefix+key, wrapperspb.UInt64(0))
+			cleared++
+		default:
 			tx.Delete(unwitnessedPrefix + key)
 			if cleared++; isNameKey(key) || key == headKey {
 				newest = max(newest, p.revision)
@@ -155,7 +163,7 @@ func (k *keeper) confirm(tx *quorum.Tx, custody *pb.Custody, chosen []string, st
 	if newest > getInt(tx, confirmedKey) {
 		putInt(tx, confirmedKey, newest)
 	}
-	if p, known := k.pending[custodyKey]; known && p.mark == votersMark(custody) && confirmed(p) {
+	if p, known := k.pending[custodyKey]; known && p.mark == votersMark(custody) && confirmed(custodyKey, p) {
 		custody.Voters = custody.NextVoters
 	}
 	custody.NextVoters = nextVoters(custody.Voters, chosen, stores.well)

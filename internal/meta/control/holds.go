@@ -79,13 +79,13 @@ func setRoute(pin *pb.Pin, next uint64, now int64) {
 // EndMove takes what BeginMove returned. If the pins have arrived they get their next
 // hold as their hold, and otherwise they give it up.
 func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles bool) error {
+	if !arrived {
+		return n.endTry(ctx, moving, func(*quorum.Tx, *pb.Pin) {})
+	}
 	left := map[string]*pb.Pin{} // their own snapshots, by id
-	err := n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		if arrived {
-			witnessTry(tx)
-			pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = pin.NextHold == 0, false, nil, 0
-		}
-		if arrived && pin.NextHold != 0 {
+	err := n.relyOnTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+		pin.KeptWhole, pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = pin.NextHold == 0, false, nil, 0
+		if pin.NextHold != 0 {
 			if pin.WholeMove != 0 {
 				pin.WholeMove, pin.Abandoned = 0, &pb.Moves{After: pin.Moved, Last: pin.Move - 1}
 			}
@@ -94,7 +94,7 @@ func (n *Node) EndMove(ctx context.Context, moving []*pb.Pin, arrived, lostFiles
 			if pin.Hold == pin.Snapshot.GetNumber() {
 				left[pin.Id] = pin
 			}
-			pin.Hold, pin.Move, pin.Moved = pin.NextHold, 0, revision(tx)
+			pin.Hold, pin.NextHold, pin.Move, pin.Moved = pin.NextHold, 0, 0, revision(tx)
 		}
 	})
 	if err != nil {
@@ -129,35 +129,30 @@ func abandon(tx *quorum.Tx, pin *pb.Pin, after int64) {
 // NoteFirstCopies records that this try has one copy of all that the pins would lose. That replaces any earlier try's.
 // Their other files are in the next hold, which therefore stays until a later try has done as much.
 func (n *Node) NoteFirstCopies(ctx context.Context, moving []*pb.Pin) error {
-	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		witnessTry(tx)
+	return n.relyOnTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
 		pin.FirstCopied, pin.FirstCopies, pin.CopiedTo = false, &pb.Moves{After: pin.Move - 1, Last: revision(tx)}, pin.NextHold
 	})
 }
 
 // NoteChangesCopied records that the pins' first copies have gained, under their own numbers, all that the next hold lacks. The try goes on.
 func (n *Node) NoteChangesCopied(ctx context.Context, moving []*pb.Pin) error {
-	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
-		witnessTry(tx)
-		pin.CopiedTo = pin.NextHold
-	})
+	return n.relyOnTry(ctx, moving, func(_ *quorum.Tx, pin *pb.Pin) { pin.CopiedTo = pin.NextHold })
 }
 
 // ExtendFirstCopies ends a try that has added to those copies all that the next hold lacks.
 func (n *Node) ExtendFirstCopies(ctx context.Context, moving []*pb.Pin) error {
-	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+	return n.relyOnTry(ctx, moving, ending(func(tx *quorum.Tx, pin *pb.Pin) {
 		extendFirstCopies(tx, pin)
 		pin.Move = 0
-	})
+	}))
 }
 
 // PauseFirstCopies is ExtendFirstCopies for a try that is to begin again at once. It keeps its number, and so its labels.
 func (n *Node) PauseFirstCopies(ctx context.Context, moving []*pb.Pin) error {
-	return n.endTry(ctx, moving, extendFirstCopies)
+	return n.relyOnTry(ctx, moving, ending(extendFirstCopies))
 }
 
 func extendFirstCopies(tx *quorum.Tx, pin *pb.Pin) {
-	witnessTry(tx)
 	pin.FirstCopies = cmp.Or(pin.FirstCopies, &pb.Moves{After: pin.Move - 1}) // Otherwise it has inherited them.
 	pin.FirstCopies.Last, pin.CopiedTo = revision(tx), pin.NextHold
 }
@@ -165,32 +160,34 @@ func extendFirstCopies(tx *quorum.Tx, pin *pb.Pin) {
 // NoteAllCopied ends a try that has one copy of all that the pins can reach, so that they need no later snapshot.
 // It replaces their earlier first copies only if it could read every block.
 func (n *Node) NoteAllCopied(ctx context.Context, moving []*pb.Pin, allRead bool) error {
-	return n.endTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+	return n.relyOnTry(ctx, moving, ending(func(tx *quorum.Tx, pin *pb.Pin) {
 		if !allRead && pin.HasCopiedAll() { // Or each try would add its labels.
 			abandon(tx, pin, max(pin.Moved, rememberedFrom(tx)))
 			return
 		} else if allRead || pin.FirstCopies == nil {
 			pin.FirstCopies = &pb.Moves{After: pin.Move - 1}
 		}
-		witnessTry(tx)
 		pin.FirstCopies.Last, pin.CopiedTo, pin.Move = revision(tx), 0, 0
-	})
+	}))
 }
 
+// endTry is for a change by which no pin comes to rely on labels.
 func (n *Node) endTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
-	return n.changeTry(ctx, moving, func(tx *quorum.Tx, pin *pb.Pin) {
+	return inBatches(ctx, n, moving, func(tx *quorum.Tx, begun *pb.Pin) { changeIfTrying(tx, begun, ending(change)) })
+}
+
+func ending(change func(*quorum.Tx, *pb.Pin)) func(*quorum.Tx, *pb.Pin) {
+	return func(tx *quorum.Tx, pin *pb.Pin) {
 		change(tx, pin)
 		pin.NextHold = 0
-	})
+	}
 }
 
-// changeTry leaves a pin alone if its holds or its move have changed since: the source
+// changeIfTrying leaves a pin alone if its holds or its move have changed since: the source
 // or the stores may have released what they were.
-func (n *Node) changeTry(ctx context.Context, moving []*pb.Pin, change func(*quorum.Tx, *pb.Pin)) error {
-	return inBatches(ctx, n, moving, func(tx *quorum.Tx, begun *pb.Pin) {
-		if pin := getPin(tx, begun.Id); pin != nil && pin.Hold == begun.Hold && pin.NextHold == begun.NextHold && pin.Move == begun.Move {
-			change(tx, pin)
-			tx.Put(pinPrefix+pin.Id, pin)
-		}
-	})
+func changeIfTrying(tx *quorum.Tx, begun *pb.Pin, change func(*quorum.Tx, *pb.Pin)) {
+	if pin := getPin(tx, begun.Id); pin != nil && pin.Hold == begun.Hold && pin.NextHold == begun.NextHold && pin.Move == begun.Move {
+		change(tx, pin)
+		tx.Put(pinPrefix+pin.Id, pin)
+	}
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/meta/quorum"
+	"farsnap/internal/meta/quorum/quorumtest"
 	"farsnap/internal/rpc/pb"
 )
 
@@ -93,32 +95,64 @@ func TestARescueGivesUpNoMoveThatARestoreMayHaveHidden(t *testing.T) {
 	require.False(t, n.pins().Pins[0].HasAbandoned(forgotten))
 }
 
+func (n *testNode) awaitVouchedForTries() {
+	n.sourceAgrees()
+	n.c.eventually(func(t *assert.CollectT) { n.do(func(tx *quorum.Tx) { assert.True(t, inEpoch(tx, vouchedKey)) }) })
+}
+
 func TestARescueGivesUpATryFromBeforeARestartOnlyIfThatWasNoRestore(t *testing.T) {
-	for name, restored := range map[string]bool{"a restart": false, "a restore that hides a first copy": true} {
+	type history func(t *testing.T, n *testNode, stores []*testStore, try []*pb.Pin)
+	for name, test := range map[string]struct {
+		history
+		stores int
+		spared bool
+	}{
+		"a restart": {stores: 1, history: func(_ *testing.T, n *testNode, _ []*testStore, _ []*pb.Pin) { n.stop() }},
+		"an image from before a first copy that one witness knows of": {stores: 3, spared: true,
+			history: func(t *testing.T, n *testNode, stores []*testStore, try []*pb.Pin) {
+				image := quorumtest.Image(t, n.cfg.Node.Dir)
+				stores[1].stalled.Store(true)
+				stores[2].stalled.Store(true)
+				require.NoError(t, settle(func() error { return n.NoteFirstCopies(n.c.ctx, try) }))
+				stores[0].stop()
+				n.wipe()
+				require.NoError(t, os.CopyFS(n.cfg.Node.Dir, os.DirFS(image)))
+				stores[1].stalled.Store(false)
+				stores[2].stalled.Store(false)
+			}},
+		"an image from while a first copy waits for a witness": {stores: 1, spared: true,
+			history: func(t *testing.T, n *testNode, stores []*testStore, try []*pb.Pin) {
+				stores[0].stalled.Store(true)
+				ctx, cancel := context.WithCancel(n.c.ctx)
+				noted := make(chan error, 1)
+				go func() { noted <- settle(func() error { return n.NoteFirstCopies(ctx, try) }) }()
+				n.c.eventually(func(t *assert.CollectT) {
+					n.do(func(tx *quorum.Tx) { assert.Positive(t, tx.Count(unwitnessedPrefix+triedKey)) })
+				})
+				cancel()
+				require.Error(t, <-noted)
+				require.Nil(t, n.pins().Pins[0].FirstCopies, "no witness could show a restore")
+				n.stop()
+				stores[0].stalled.Store(false)
+			}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n, stores := witnessed(t, 1)
-			n.sourceAgrees()
-			n.c.eventually(func(t *assert.CollectT) { n.do(func(tx *quorum.Tx) { assert.True(t, inEpoch(tx, vouchedKey)) }) })
+			n, stores := witnessed(t, test.stores)
+			n.awaitVouchedForTries()
+			n.c.eventually(func(t *assert.CollectT) {
+				n.do(func(tx *quorum.Tx) { assert.Len(t, getCustody(tx).Voters, test.stores) })
+			})
 			ctx, pins := n.c.ctx, []*pb.Pin{n.pin("job")}
 			n.publish(1, 2)
 			var cut, again []*pb.Pin
 			require.NoError(t, settle(func() (err error) { cut, err = n.BeginMove(ctx, pins); return err }))
-			if restored {
-				restore := n.backUpRunning()
-				n.awaitVouched()
-				before := stores[0].header().Revision
-				require.NoError(t, settle(func() error { return n.NoteFirstCopies(ctx, cut) }))
-				require.NoError(t, n.awaitWitnessed(ctx, triedKey))
-				require.Greater(t, stores[0].header().Revision, before)
-				restore()
-			}
-			n.stop()
+			test.history(t, n, stores, cut)
 			n.c.start(n)
-			n.awaitVouched()
+			n.awaitVouchedForTries()
 			require.NoError(t, settle(func() (err error) { again, err = n.BeginRescue(ctx, pins); return err }))
 			require.NoError(t, settle(func() error { return n.AbandonRescue(ctx, again) }))
-			require.Equal(t, restored, n.pins().Pins[0].ReliesOn(cut[0].Move, true))
+			require.Equal(t, test.spared, n.pins().Pins[0].ReliesOn(cut[0].Move, true))
 		})
 	}
 }

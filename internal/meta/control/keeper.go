@@ -172,12 +172,15 @@ func (k *keeper) round(ctx context.Context, epoch *time.Time) error {
 	}
 	header.Confirmed = k.confirmed
 	latest := k.record // Only the rounds change it.
-	asked := func(key string) bool { return marks[key] != 0 && marks[key] != k.pending[key].mark }
+	asked := false
+	for key, mark := range marks {
+		asked = asked || (key == followedKey || isTriedKey(key)) && mark != k.pending[key].mark
+	}
 	newHeader := latest == nil || !sameHeader(latest.header, header)
 	if newHeader {
 		k.edition++
 	}
-	if newHeader || asked(followedKey) || asked(triedKey) || latest.pages != k.pager.pages {
+	if newHeader || asked || latest.pages != k.pager.pages {
 		// The state must know of a copy before any store has it, or a restart would look like a restore.
 		if err := do(func(tx *quorum.Tx) {
 			custody := getCustody(tx)
@@ -211,7 +214,7 @@ func (k *keeper) notePending(marks map[string]uint64, revision int64) {
 	for key, mark := range marks {
 		p, known := before[key]
 		if !known || p.mark != mark {
-			p, k.unmarked = pending{mark, revision, time.Now()}, true
+			p, k.unmarked = pending{mark, revision, time.Now()}, k.unmarked || !isTriedKey(key)
 		}
 		if k.pending[key] = p; k.waiting.IsZero() || p.since.Before(k.waiting) {
 			k.waiting = p.since

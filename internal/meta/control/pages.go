@@ -130,7 +130,7 @@ func (p *pager) apply(r reading) (err error) {
 		p.pages, p.marks, p.rules = &book{}, map[string]uint64{}, rulePages{map[string]uint32{}, map[uint32]bool{}}
 	}
 	for key, mark := range r.marks {
-		if p.marks[key] = mark.GetValue(); mark == nil {
+		if p.marks[key] = mark.GetValue(); mark.GetValue() == 0 {
 			delete(p.marks, key)
 		}
 	}

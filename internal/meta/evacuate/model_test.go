@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
@@ -22,6 +23,7 @@ import (
 	"farsnap/internal/catalog"
 	"farsnap/internal/catalog/catalogtest"
 	"farsnap/internal/meta/control"
+	"farsnap/internal/meta/quorum/quorumtest"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -52,6 +54,81 @@ func TestNoNeededBlockIsFreedAndEveryOtherIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each history ends with the catalog node's death just after a try, and its return from an image that lacks that try.
+func TestARestoreFreesNoBlockThatAPinWasPromised(t *testing.T) {
+	for seed := range (*modelSeeds + 1) / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			for range *modelSteps / 10 {
+				m.step()
+				m.check()
+			}
+			m.pin()
+			promised := m.forgetATry()
+			require.NotEmpty(t, promised)
+			m.Log("their holds are pruned, and the stores have no room for the rescue")
+			m.mu.Lock()
+			for _, j := range m.jobs {
+				m.pruned[j.Hold], m.held[j.Hold] = true, true
+			}
+			m.mu.Unlock()
+			stores := &faultyStores{Stores: store.Keeper{Site: m.site}, fault: func(store.Move) error { return store.ErrNoRoom }}
+			(&Evacuator{Catalog: m.catalog, Control: m.control, Stores: stores, Leader: m}).Move(t.Context(), m.pins())
+			copies := m.survivors(m.lastIno)
+			for id := range promised {
+				require.Equal(t, 2, copies[id], "copies of %v", id)
+			}
+		})
+	}
+}
+
+// forgetATry returns the blocks that the pins were promised before the restore, and leaves the jobs as the image has them.
+func (m *model) forgetATry() (promised blockSet) {
+	awaitWitnesses := func() {
+		m.await("the witnesses to be heard", func() bool {
+			err := errors.Join(m.control.Hear(m.Context(), m.head, nil), m.control.SourceAgrees(m.Context()))
+			state, failure := m.control.State(m.Context())
+			return err == nil && failure == nil && !state.Unvouched
+		})
+	}
+	for _, ino := range slices.Sorted(maps.Keys(m.files.Files)) {
+		if f := m.files.Files[ino]; f.Attr.IsRegular() {
+			m.files.Overwrite(ino)
+		}
+	}
+	m.diff()
+	m.refresh()
+	m.catalogNode.restart() // A new site may be yet to be vouched for, and would doubt every try.
+	awaitWitnesses()
+	before, image := m.pins(), quorumtest.Image(m, m.catalogNode.cfg.Node.Dir)
+	m.lag.Store(int64(100 * time.Millisecond))
+	(&Evacuator{Catalog: m.catalog, Control: m.control, Stores: store.Keeper{Site: m.site}, Leader: m}).Move(m.Context(), before)
+	m.refresh()
+	m.catalogNode.stop()
+	m.catalogNode.cfg.Node.Dir = image
+	m.lag.Store(0)
+	m.catalogNode.start()
+	promised = blockSet{}
+	for i, j := range m.jobs {
+		for id := range j.reach {
+			if m.promised(j, id) == 2 {
+				promised[id] = true
+			}
+		}
+		j.Pin = before[i]
+	}
+	awaitWitnesses()
+	return promised
+}
+
+func (m *model) pins() (pins []*pb.Pin) {
+	for _, j := range m.jobs {
+		pins = append(pins, j.Pin)
+	}
+	return pins
 }
 
 type blockSet = map[block.ID]bool

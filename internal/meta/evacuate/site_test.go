@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/meta/control"
 	"farsnap/internal/model/block"
 	"farsnap/internal/model/tree"
@@ -44,6 +46,19 @@ type destination struct {
 	control     *control.Node
 	catalogNode *daemon
 	stores      []*daemon
+	lag         atomic.Int64 // of each witness's writes
+}
+
+type laggingWitness struct {
+	*witness.Service
+	lag *atomic.Int64
+}
+
+func (w laggingWitness) Write(stream pb.Witness_WriteServer) error {
+	if !monitor.Sleep(stream.Context(), time.Duration(w.lag.Load())) {
+		return stream.Context().Err()
+	}
+	return w.Service.Write(stream)
 }
 
 type daemon struct {
@@ -108,7 +123,10 @@ func (d *destination) runStore(cfg *config.Config, id *wire.Identity) (stop func
 	require.NoError(d, err)
 	copyOfPins, err := witness.Open(cfg.Node.Dir, cfg.Node.Name)
 	require.NoError(d, err)
-	stopServing := d.serve(cfg, id, func(server *wire.Server) { s.Register(server); copyOfPins.Register(server) })
+	stopServing := d.serve(cfg, id, func(server *wire.Server) {
+		s.Register(server)
+		server.Register(&pb.Witness_ServiceDesc, laggingWitness{copyOfPins, &d.lag}, witness.Access)
+	})
 	stopRunning := inBackground(func(ctx context.Context) { assert.NoError(d, s.Run(ctx)) })
 	return func() {
 		stopServing()
