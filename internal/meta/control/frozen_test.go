@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"farsnap/internal/base/testenv/frozen"
+	"farsnap/internal/meta/quorum"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
 )
@@ -48,6 +49,8 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, err)
 			n.c.eventually(func(t *assert.CollectT) { assert.Len(t, n.Site().GetStores(), 1) })
 			n.tell(&pb.DismissRequest{Witnesses: true})
+			n.do(witnessTry) // No store takes a record, so the mark stays.
+			n.do(func(tx *quorum.Tx) { assert.Positive(t, getInt(tx, "~remembered")) })
 			n.stop()
 		},
 		Read: func(t *testing.T, dir string) error {
@@ -58,6 +61,12 @@ func TestFrozen(t *testing.T) {
 			n := nodeIn(t, dir)
 			n.c.start(n)
 			defer n.stop()
+			if !slices.Contains([]string{"1.zip", "2.zip", "3.zip", "4.zip"}, filepath.Base(t.Name())) {
+				n.do(func(tx *quorum.Tx) {
+					assert.True(t, unwitnessed(tx, triedKey), "the last try still asks for its record")
+					assert.Equal(t, thisSpan(tx).Epoch, rememberedFrom(tx), "no witness has yet shown that this start is no restore")
+				})
+			}
 			n.enrolAll(n.c.newStores(2)...)
 			_, err = retry(n.c.ctx, n.as(pki.Catalog).Dismiss, &pb.DismissRequest{Witnesses: true}) // The archive has no store's copy.
 			require.NoError(t, err)

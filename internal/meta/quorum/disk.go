@@ -16,7 +16,7 @@ import (
 
 const (
 	pointerName = "member.json"
-	diskFormat  = 2 // of the pointer, and of the keys and values behind it
+	diskFormat  = 3 // of the pointer, and of the keys and values behind it
 	dirPrefix   = "etcd-"
 	damagedName = "damaged"
 	// minFreeBytes is checked before etcd starts, since it ends the process when it

@@ -57,3 +57,13 @@ func TestFrozenComment(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, submitted{unix: 1_800_000_000, known: true}, found)
 }
+
+// A queued job has the notes and the rule that an earlier release's sweep left.
+func TestFrozenQueuedJob(t *testing.T) {
+	const notes = "grant 17,farsnap:fresh=12,farsnap:fresh_2=34"
+	require.Equal(t, []uint64{12, 34, 0}, []uint64{markedFresh(notes, 0), markedFresh(notes, 1), markedFresh(notes, 2)})
+	require.Equal(t, []string{"farsnap:warmed", "farsnap:cold", "farsnap:tended", "farsnap:stale"}, []string{warmedMark, coldMark, tendedMark, staleMark})
+
+	env := map[string]string{seenVariable: "1", "SLURM_FARSNAP_WARM": "sets/a\nsets/b*"}
+	require.Equal(t, "slurm-inputs/cluster/b63e325bb316cfba", string(inputOf("cluster", &tended{uid: 1001, env: env}).GetName()))
+}

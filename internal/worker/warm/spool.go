@@ -24,7 +24,8 @@ const (
 	MaxOrderLines = 100_000_000
 	// maxSpoolParts is enough for as many lines as fit on the disk, in parts of the usual size.
 	maxSpoolParts = 1 << 17
-	spoolFormat   = "1 " + pb.Protocol
+	// spoolFormat names the protocol whose pb.WarmOrder the records have.
+	spoolFormat = "1 v4"
 )
 
 // ErrLongOrder reports a list that is past a limit.
@@ -115,7 +116,7 @@ func (s *Spool) note(header []byte) {
 	s.lines, s.bytes = s.lines+int64(binary.LittleEndian.Uint32(header[4:])), s.bytes+recordHeader+length
 }
 
-// OpenSpool takes up one that an earlier agent has left, or removes it and fails.
+// OpenSpool takes up one that an earlier agent has left. It removes one that is damaged, but not a later release's.
 func OpenSpool(path string) (*Spool, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -135,7 +136,8 @@ func OpenSpool(path string) (*Spool, error) {
 		err = json.Unmarshal(head, &s.Head)
 	}
 	if err == nil && s.Head.Format != spoolFormat {
-		err = fmt.Errorf("it has the format %q", s.Head.Format)
+		file.Close()
+		return nil, fmt.Errorf("%s has format %q, and this release reads %q; run the release that wrote it", path, s.Head.Format, spoolFormat)
 	}
 	if err != nil {
 		s.Close()
