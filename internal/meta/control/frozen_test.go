@@ -49,7 +49,7 @@ func TestFrozen(t *testing.T) {
 			require.NoError(t, err)
 			n.c.eventually(func(t *assert.CollectT) { assert.Len(t, n.Site().GetStores(), 1) })
 			n.tell(&pb.DismissRequest{Witnesses: true})
-			n.do(witnessTry) // No store takes a record, so the mark stays.
+			n.do(func(tx *quorum.Tx) { markUnwitnessed(tx, triedKey+"/live-id") }) // No store takes a record, so the mark stays.
 			n.do(func(tx *quorum.Tx) { assert.Positive(t, getInt(tx, "~remembered")) })
 			n.stop()
 		},
@@ -63,7 +63,7 @@ func TestFrozen(t *testing.T) {
 			defer n.stop()
 			if !slices.Contains([]string{"1.zip", "2.zip", "3.zip", "4.zip"}, filepath.Base(t.Name())) {
 				n.do(func(tx *quorum.Tx) {
-					assert.True(t, unwitnessed(tx, triedKey), "the last try still asks for its record")
+					assert.Equal(t, 1, int(tx.Count(unwitnessedPrefix+triedKey)), "the last try still asks for its record")
 					assert.Equal(t, thisSpan(tx).Epoch, rememberedFrom(tx), "no witness has yet shown that this start is no restore")
 				})
 			}
