@@ -266,7 +266,9 @@ func shutDown(path string) error {
 	const shutdown, noFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
 	// It must be the mount's top. The directory beneath is on the worker's own file system.
 	top, _, err := openMount(path, os.O_RDONLY)
-	if err != nil {
+	if errors.Is(err, unix.EIO) { // It has stopped already, as under an agent that then died.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer top.Close()

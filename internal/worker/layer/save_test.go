@@ -198,6 +198,18 @@ func TestAProcessThatAsksAgainHasOneLayer(t *testing.T) {
 	assert.Len(t, s.List(0), 1)
 }
 
+func TestALayerEndsThoughAnAgentDiedWhileRemovingIt(t *testing.T) {
+	s, _, _ := plainSet(t)
+	id, _, err := s.Join(t.Context(), Request{Spec: Spec{GIDs: []uint32{0}, View: "view", Lower: t.TempDir(), Size: MinSize, JobFile: t.TempDir()}})
+	require.NoError(t, err)
+	request := &pb.LayerRequest{Id: id}
+	l := s.find(0, request)
+	s.update(l, func(now *state) { now.Done = true })
+	require.NoError(t, shutDown(l.path(diskDir)))
+	assert.Empty(t, s.End(0, request).Failure)
+	assert.NoDirExists(t, l.dir)
+}
+
 func TestAnUnsavedLayerWaitsForItsUser(t *testing.T) {
 	s, keep, join := plainSet(t)
 	job := Spec{JobFile: t.TempDir()}
