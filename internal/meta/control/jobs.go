@@ -36,9 +36,9 @@ func tiesOf(tx *quorum.Tx, own string) map[string]string {
 	return ties
 }
 
-// tieOf is idOfJob that also finds the tie which another of the job's nodes has made. A node with
-// an older release gives no time of submission. Its tie is an earlier job's if its pin is older than
-// the submission: that trusts two machines' clocks, but only while a node misses an upgrade.
+// tieOf is idOfJob that also finds the tie which another of the job's nodes has made. A tie has no time of
+// submission if its node didn't know that, or an earlier release stored it. It is then an earlier job's if its pin
+// is older than the submission, which trusts two machines' clocks.
 func tieOf(tx *quorum.Tx, job string) string {
 	if id := idOfJob(tx, job); id != "" || job == "" {
 		return id

@@ -40,7 +40,7 @@ func TestAWaitEndsThoughSomeBatchIsAlwaysOut(t *testing.T) {
 	stores, first := heldStores{batches: make(chan func(), 1)}, m.Fold(t, c, catalog.Full).Snapshot
 	r := &rule{Rule: &pb.Rule{Owner: &pb.Owner{}}, packed: pb.PackPaths([]string{"/d"})}
 	leader := &term{
-		Keeper: &Keeper{Stores: stores}, ordered: []*rule{r}, stores: fleet{room: 1 << 40}, turns: map[queue]*semaphore.Weighted{},
+		Node: &Node{Stores: stores}, ordered: []*rule{r}, stores: fleet{room: 1 << 40}, turns: map[queue]*semaphore.Weighted{},
 		index: index{catalog: c, snapshot: first, watchers: watchers{}},
 	}
 	t.Cleanup(leader.running.Wait)

@@ -306,7 +306,7 @@ func (s *coldStores) Mark(ctx context.Context, _ string, ids []block.ID, hydrate
 
 func TestHydratedFilesAreMarkedBeforeColdOnesAreFetched(t *testing.T) {
 	s, stores := newTwoUsers(t), &coldStores{}
-	s.Keeper, s.turns, s.stores = &Keeper{Stores: stores}, map[queue]*semaphore.Weighted{}, fleet{known: true, room: 1 << 40}
+	s.Node, s.turns, s.stores = &Node{Stores: stores}, map[queue]*semaphore.Weighted{}, fleet{known: true, room: 1 << 40}
 	s.resize("1a", 1000)
 	s.resize("1b", 1)
 	s.fit()
@@ -356,9 +356,9 @@ func TestOnlyALeaderThatIsUpToDateCallsABlockUncovered(t *testing.T) {
 	s.fit()
 	head, asked := s.index.snapshot.Number, block.PackIDs([]block.ID{{Stub: tree.Stub{Ino: s.files["3a"], Size: 1}}})
 	ask := func(state saying) (*pb.RuledFiles, error) {
-		s.Keeper = &Keeper{Control: state}
+		s.Node = &Node{Control: state}
 		s.current.Store(s.term)
-		return service{k: s.Keeper}.Cover(t.Context(), &pb.RuledFiles{Ids: asked})
+		return service{n: s.Node}.Cover(t.Context(), &pb.RuledFiles{Ids: asked})
 	}
 	for i, state := range []control.Rules{{Head: head}, {Head: head + 1}, {Head: head, Changed: 1}} {
 		reply, err := ask(saying{rules: state})

@@ -77,7 +77,7 @@ func (s sample) fadedTo(now time.Time) int64 {
 }
 
 func (s service) Queue(ctx context.Context, request *pb.InputQueue) (*pb.InputReports, error) {
-	t := s.k.current.Load()
+	t := s.n.current.Load()
 	if t == nil {
 		return nil, errNotLeading
 	}
@@ -270,8 +270,8 @@ func (in *input) report() *pb.InputReport {
 }
 
 // Inputs returns the start of the queue, if this node leads. It waits for nothing.
-func (k *Keeper) Inputs() []*pb.InputReport {
-	if t := k.current.Load(); t != nil {
+func (n *Node) Inputs() []*pb.InputReport {
+	if t := n.current.Load(); t != nil {
 		if all := t.queued.Load(); all != nil {
 			return (*all)[:min(len(*all), maxReported)]
 		}

@@ -51,8 +51,8 @@ type Stores interface {
 	MarkState(ctx context.Context, address string) (*pb.MarkState, error)
 }
 
-// Keeper is one catalog node's part.
-type Keeper struct {
+// Node is one catalog node's part.
+type Node struct {
 	Catalog *catalog.Catalog
 	Control Control
 	Stores  Stores
@@ -64,7 +64,7 @@ type Keeper struct {
 
 // term is the time in which the node leads. Nothing in it need outlast that.
 type term struct {
-	*Keeper
+	*Node
 	wake     chan struct{}
 	running  sync.WaitGroup
 	problems atomic.Pointer[[]*pb.Problem]
@@ -85,12 +85,12 @@ type term struct {
 }
 
 // Lead keeps the rules until ctx ends.
-func (k *Keeper) Lead(ctx context.Context) {
-	t := &term{Keeper: k, wake: make(chan struct{}, 1), index: index{catalog: k.Catalog, watchers: watchers{}}, turns: map[queue]*semaphore.Weighted{}}
+func (n *Node) Lead(ctx context.Context) {
+	t := &term{Node: n, wake: make(chan struct{}, 1), index: index{catalog: n.Catalog, watchers: watchers{}}, turns: map[queue]*semaphore.Weighted{}}
 	t.problems.Store(new([]*pb.Problem))
 	defer t.running.Wait()
-	k.current.Store(t)
-	context.AfterFunc(ctx, func() { k.current.CompareAndSwap(t, nil) }) // A disk that hangs may keep the rest from ending.
+	n.current.Store(t)
+	context.AfterFunc(ctx, func() { n.current.CompareAndSwap(t, nil) }) // A disk that hangs may keep the rest from ending.
 	for _, task := range []func(context.Context){t.watchRules, t.watchHead, t.watchStores, t.recordPromises} {
 		t.running.Go(func() { task(ctx) })
 	}

@@ -30,13 +30,13 @@ var errNotLeading = status.Error(codes.Unavailable, "no catalog node leads; `far
 
 type service struct {
 	pb.UnimplementedRulesServer
-	k *Keeper
+	n *Node
 }
 
 // Register serves pb.Rules.
-func (k *Keeper) Register(server *wire.Server) {
+func (n *Node) Register(server *wire.Server) {
 	site := []pki.Role{pki.Worker, pki.Store, pki.Catalog}
-	server.Register(&pb.Rules_ServiceDesc, service{k: k}, wire.Access{"List": site, "Change": {pki.Worker, pki.Catalog}, "Cover": {pki.Store}, "Queue": {pki.Worker, pki.Catalog}})
+	server.Register(&pb.Rules_ServiceDesc, service{n: n}, wire.Access{"List": site, "Change": {pki.Worker, pki.Catalog}, "Cover": {pki.Store}, "Queue": {pki.Worker, pki.Catalog}})
 }
 
 // catchUp reads the rules, and waits a moment for the leader to have those and the head.
@@ -54,7 +54,7 @@ func (t *term) catchUp(ctx context.Context) (stored control.Rules, current bool,
 
 // List calls no rule kept that hasn't been matched against the head as of the call.
 func (s service) List(ctx context.Context, request *pb.RulesRequest) (*pb.RulesReply, error) {
-	t := s.k.current.Load()
+	t := s.n.current.Load()
 	if t == nil {
 		return nil, errNotLeading
 	}
@@ -90,7 +90,7 @@ func (s service) Change(ctx context.Context, change *pb.RuleChange) (*pb.Empty, 
 			return nil, status.Errorf(codes.InvalidArgument, "the paths of rule %.300q: %v", rule.Name, err)
 		}
 	}
-	t := s.k.current.Load()
+	t := s.n.current.Load()
 	if t == nil {
 		return nil, errNotLeading
 	}
@@ -102,7 +102,7 @@ func (s service) Change(ctx context.Context, change *pb.RuleChange) (*pb.Empty, 
 			return nil, err
 		}
 	}
-	return &pb.Empty{}, s.k.Control.ChangeRules(ctx, change)
+	return &pb.Empty{}, s.n.Control.ChangeRules(ctx, change)
 }
 
 func (s service) Cover(ctx context.Context, request *pb.RuledFiles) (*pb.RuledFiles, error) {
@@ -110,7 +110,7 @@ func (s service) Cover(ctx context.Context, request *pb.RuledFiles) (*pb.RuledFi
 	if err != nil {
 		return nil, err
 	}
-	t := s.k.current.Load()
+	t := s.n.current.Load()
 	if t == nil {
 		return nil, errNotLeading
 	}
@@ -141,8 +141,8 @@ func (t *term) hasLocked(stored control.Rules) bool {
 }
 
 // Problems returns those of the rules, if this node leads. It waits for nothing.
-func (k *Keeper) Problems() []*pb.Problem {
-	if t := k.current.Load(); t != nil {
+func (n *Node) Problems() []*pb.Problem {
+	if t := n.current.Load(); t != nil {
 		return *t.problems.Load()
 	}
 	return nil

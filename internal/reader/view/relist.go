@@ -18,7 +18,7 @@ import (
 // its snapshot. So a read that is refused, or waits long, asks a catalog node for its file again.
 const (
 	firstRecheck, slowestRecheck = 3 * time.Second, 15 * time.Second
-	relistedKept                 = 4096
+	maxRelisted                  = 4096
 )
 
 // identity is what two listings of one snapshot must agree on, to be of one file.
@@ -67,7 +67,7 @@ func (r *relisted) add(now *tree.Entry) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.entries == nil {
-		r.entries = lru.New[identity, *tree.Entry](relistedKept)
+		r.entries = lru.New[identity, *tree.Entry](maxRelisted)
 	}
 	r.entries.Add(identityOf(&now.Attr), now)
 	return !r.any.Swap(true)

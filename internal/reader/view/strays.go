@@ -15,7 +15,7 @@ import (
 const (
 	// An order searches after leastStrays in a row, and after twice as many each time that it finds nothing.
 	leastStrays, mostStrays = 64, 1 << 16
-	keptStrays              = 256
+	maxStrays               = 256
 	// A run of runLines shows the job's place, if each is within maxStride of the last. Another shuffle of the same files has none.
 	runLines, maxStride = 8, 16
 	// maxDoubtful bounds the runs that one search looks up although their directories have other names, as through a link.
@@ -36,7 +36,7 @@ func (a *ordering) missed(file, dir tree.Ino) {
 	if slices.Contains(a.strays, stray{file, dir}) {
 		return
 	}
-	a.strays = append(slices.Delete(a.strays, 0, len(a.strays)/keptStrays), stray{file, dir})
+	a.strays = append(slices.Delete(a.strays, 0, len(a.strays)/maxStrays), stray{file, dir})
 	for _, o := range a.orders {
 		if o.search.strays++; o.search.strays >= min(leastStrays<<min(o.search.failures, 16), mostStrays) {
 			o.search.strays = 0
