@@ -228,7 +228,7 @@ func (e *evacuation) repairEvacuated(ctx context.Context) {
 
 // owesKept reports whether repairEvacuated has work, begun or not.
 func (e *evacuation) owesKept(r *roster) bool {
-	if len(e.disk.Claims()) == 0 {
+	if !e.disk.HasClaims() {
 		return false
 	}
 	return e.scrubbed.Load() != e.disk.Stats().Doubts || e.keptUnchecked(r) || e.keptDue.Load()

@@ -94,7 +94,7 @@ func (s *Store) Report() *pb.StoreReport {
 		EvictedBytes: stats.Evicted, Damaged: stats.Damaged, Fetches: int64(fetches), OldestWaitMillis: oldest.Milliseconds(),
 		Retiring: r.retiring, Repairing: s.repair.repairing(r),
 	}
-	keeps := len(s.disk.Claims()) > 0
+	keeps := s.disk.HasClaims()
 	report.KeptUnchecked, report.Problems = keeps && s.evacuation.keptUnchecked(r), s.id.Problems()
 	s.recheck.report(report)
 	problem := func(remedy, format string, args ...any) {

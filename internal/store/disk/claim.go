@@ -79,12 +79,20 @@ func (c Claim) UID() uint32 { return uint32(c.number(userPrefix)) }
 // Range reports whether it has one.
 func (c Claim) Range() (r Range, has bool) {
 	text, _ := c.value(rangePrefix)
-	_, err := fmt.Sscanf(text, rangeFormat, &r.Subtree, &r.First, &r.Last)
-	return r, err == nil
+	subtree, rest, _ := strings.Cut(text, ":") // Sscanf would be most of the cost of each look at all claims.
+	first, last, _ := strings.Cut(rest, ":")
+	var errs [3]error
+	r.Subtree, errs[0] = strconv.ParseUint(subtree, 16, 64)
+	r.First, errs[1] = strconv.ParseUint(first, 10, 64)
+	r.Last, errs[2] = strconv.ParseUint(last, 10, 64)
+	return r, errs == [3]error{}
 }
 
 // IsFirstCopy reports whether it has FirstCopyLine.
-func (c Claim) IsFirstCopy() bool { return slices.Contains(c.Lines(), FirstCopyLine) }
+func (c Claim) IsFirstCopy() bool {
+	rest, found := c.value(FirstCopyLine)
+	return found && rest == ""
+}
 
 // Pins returns the pin ids.
 func (c Claim) Pins() []string {

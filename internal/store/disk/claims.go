@@ -118,11 +118,15 @@ func (c *claims) list(claim Claim) (files []labelFile) {
 
 // Claims returns how many labels each claim has.
 func (d *Disk) Claims() map[Claim]int {
-	d.claims.mu.Lock()
-	defer d.claims.mu.Unlock()
 	counts := map[Claim]int{}
-	for claim, names := range d.claims.files {
-		counts[claim] = len(names)
-	}
+	d.claims.addCounts(counts)
 	return counts
+}
+
+func (c *claims) addCounts(counts map[Claim]int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for claim, names := range c.files {
+		counts[claim] += len(names)
+	}
 }

@@ -102,13 +102,14 @@ type index struct {
 	broken  atomic.Pointer[error]
 	changed atomic.Bool // since the last save began
 	digests *digests
+	recent  *recent
 	extents map[uint64]reach // by salt; guarded by Disk.editMu
 
 	misgrouped bool // it was found with the groups of another build
 }
 
 func openIndex(fs vfs.FS, dir string) (*index, error) {
-	x := &index{digests: new(digests), extents: map[uint64]reach{}}
+	x := &index{digests: new(digests), recent: new(recent), extents: map[uint64]reach{}}
 	opts := &pebble.Options{
 		FS: fs, CacheSize: indexCacheSize, FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize: memTableSize, MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,
@@ -168,15 +169,22 @@ func decodeLocation(v []byte) (_ location, ok bool) {
 	}, true
 }
 
-func (x *index) location(id block.ID) (l location, ok bool) {
-	x.get(blockKey(id), func(v []byte) { l, ok = decodeLocation(v) })
-	return l, ok
+func (x *index) location(id block.ID) (_ location, ok bool) {
+	l, missed, known := x.recent.get(id)
+	if !known {
+		if x.get(missed.key[:], func(v []byte) { l, _ = decodeLocation(v) }); x.err() == nil {
+			missed.fill(l)
+		}
+	}
+	return l, l.exists()
 }
 
 // locations gives the zero location for a block that isn't listed.
 func (x *index) locations(ids []block.ID) []location {
 	all := make([]location, len(ids))
-	x.scanEach(blockPrefix, ids, func(i int, _, v []byte) { all[i], _ = decodeLocation(v) })
+	for i, id := range ids {
+		all[i], _ = x.location(id)
+	}
 	return all
 }
 
@@ -215,8 +223,10 @@ func (x *index) write(fill func(*pebble.Batch)) {
 	b := x.db.NewBatch()
 	defer b.Close()
 	fill(b)
-	if x.err() == nil && !b.Empty() {
+	changes, err := changedLocations(b)
+	if x.fail(err); x.err() == nil && !b.Empty() {
 		x.fail(b.Commit(pebble.NoSync))
+		x.recent.put(changes)
 		x.changed.Store(true)
 	}
 }

@@ -131,12 +131,15 @@ func (s *Set) Claims() map[Claim]int {
 	counts := map[Claim]int{}
 	for _, b := range s.bays {
 		if d := b.disk(forReads); d != nil {
-			for claim, labels := range d.Claims() {
-				counts[claim] += labels
-			}
+			d.claims.addCounts(counts)
 		}
 	}
 	return counts
+}
+
+// HasClaims reports whether Claims would return any.
+func (s *Set) HasClaims() bool {
+	return slices.ContainsFunc(s.bays, func(b *bay) bool { d := b.disk(forReads); return d != nil && d.claims.fileBytes.Load() > 0 })
 }
 
 // ShareSpent is Disk.ShareSpent.
