@@ -9,12 +9,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"farsnap/client"
 	"farsnap/internal/base/config"
@@ -55,7 +57,31 @@ type retention struct {
 	began  int // jobs
 	read   int64
 
-	cpu, lastCPU map[string]float64 // by kind since the last row; by process
+	lastCPU map[string]float64 // by process
+}
+
+// row is what some rounds have cost. Those with a fault count apart, since each fault has its own price.
+type row struct {
+	took         []time.Duration
+	calm, struck map[string]float64 // CPU-seconds by kind
+	faults       int
+	yardstick    time.Duration
+}
+
+func newRow() *row { return &row{calm: map[string]float64{}, struck: map[string]float64{}} }
+
+// yardstick returns the CPU time of a fixed task, which rises when other programs share the machine's cores and caches.
+func yardstick() time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	now := func() time.Duration {
+		var t unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Every thread has that clock.
+		return time.Duration(t.Nano())
+	}
+	began := now()
+	slices.Sort(rand.New(rand.NewPCG(0, 0)).Perm(200_000))
+	return now() - began
 }
 
 // BenchmarkRetention keeps a btrfs source under its budget while jobs come and go on all of its snapshots, and machines fail in
@@ -68,7 +94,7 @@ func BenchmarkRetention(b *testing.B) {
 			chosen = uint64(rand.Uint32())
 		}
 		fmt.Println("seed", chosen)
-		r := &retention{B: b, random: rand.New(rand.NewPCG(chosen, 0)), faults: soak.AllFaults(false), cpu: map[string]float64{}, lastCPU: map[string]float64{}}
+		r := &retention{B: b, random: rand.New(rand.NewPCG(chosen, 0)), faults: soak.AllFaults(false), lastCPU: map[string]float64{}}
 		disk := btrfstest.New(b, 2<<30)
 		h := newHistory(b, disk.Subvolume, r.random)
 		r.Lab = labtest.Up(b, lab.Options{
@@ -80,25 +106,27 @@ func BenchmarkRetention(b *testing.B) {
 }
 
 func (r *retention) run(h *history) {
-	fmt.Println("Snapshot  Jobs  Holds  Held MB | A round: mean s  longest | CPU-s: source  catalogs  stores | Kept MB  Labels  Read MB")
+	fmt.Println("Snapshot  Jobs  Holds  Held MB | A round: mean s  longest | CPU-s: source  catalogs  stores  with a fault, all | Yardstick ms | Kept MB  Labels  Read MB")
 	head := maps.Clone(h.live)
-	var took []time.Duration
+	row := newRow()
 	for round := range *snapshots {
 		r.startJobs(round, head)
 		head = h.change()
 		r.meter(map[string]float64{}) // The jobs' starts and reads are no part of a round.
-		began := time.Now()
+		began, cpu := time.Now(), row.calm
 		r.Lab.Run(lab.Source, "snapshot", "--wait")
 		if *faultEvery > 0 && round%*faultEvery == *faultEvery-1 {
-			r.strike(round / *faultEvery)
+			cpu, row.faults = row.struck, row.faults+1
+			r.strike(round / *faultEvery, cpu)
 		}
 		source := r.awaitBudget()
-		took = append(took, time.Since(began))
-		r.meter(r.cpu)
+		row.took = append(row.took, time.Since(began))
+		r.meter(cpu)
+		row.yardstick += yardstick()
 		r.endJobs(round)
-		if len(took) == rowEvery {
-			r.printRow(round+1, source, took)
-			took, r.cpu = nil, map[string]float64{}
+		if len(row.took) == rowEvery {
+			r.printRow(round+1, source, row)
+			row = newRow()
 		}
 	}
 	r.endJobs(2**snapshots + longestLife)
@@ -106,14 +134,16 @@ func (r *retention) run(h *history) {
 	fmt.Printf("%d jobs have checked %d MB.\n", r.began, r.read/1e6)
 }
 
-func (r *retention) printRow(round int, source map[string]float64, took []time.Duration) {
+func (r *retention) printRow(round int, source map[string]float64, row *row) {
 	var sum time.Duration
-	for _, one := range took {
+	for _, one := range row.took {
 		sum += one
 	}
-	fmt.Printf("%8d %5d %6.0f %8.1f | %15.1f %8.1f | %13.2f %9.2f %7.2f | %7.0f %7d %8d\n", round, len(r.jobs),
-		source["farsnap_source_held_snapshots"], source["farsnap_source_held_bytes"]/1e6, sum.Seconds()/rowEvery, slices.Max(took).Seconds(),
-		r.cpu[lab.Source]/rowEvery, r.cpu["catalog"]/rowEvery, r.cpu["store"]/rowEvery, r.ofStores("farsnap_store_kept_bytes")/1e6, r.labels(), r.read/1e6)
+	calm, struck := float64(rowEvery-row.faults), row.struck[lab.Source]+row.struck["catalog"]+row.struck["store"]
+	fmt.Printf("%8d %5d %6.0f %8.1f | %15.1f %8.1f | %13.2f %9.2f %7.2f %18.2f | %12.1f | %7.0f %7d %8d\n", round, len(r.jobs),
+		source["farsnap_source_held_snapshots"], source["farsnap_source_held_bytes"]/1e6, sum.Seconds()/rowEvery, slices.Max(row.took).Seconds(),
+		row.calm[lab.Source]/calm, row.calm["catalog"]/calm, row.calm["store"]/calm, struck/float64(max(row.faults, 1)), row.yardstick.Seconds()*1000/rowEvery,
+		r.ofStores("farsnap_store_kept_bytes")/1e6, r.labels(), r.read/1e6)
 }
 
 // startJobs fills the free places, over the first twenty rounds.
@@ -181,7 +211,7 @@ func (r *retention) check(j *job, view *client.FS) error {
 }
 
 // strike makes the nth fault, at about the time when the source finds itself over its budget.
-func (r *retention) strike(n int) {
+func (r *retention) strike(n int, cpu map[string]float64) {
 	fault, name := r.faults[n%len(r.faults)], lab.Source
 	switch fault.Role {
 	case "store":
@@ -195,7 +225,7 @@ func (r *retention) strike(n int) {
 	for began := time.Now(); time.Since(began) < faultTime && r.ofStores("farsnap_store_fetched_bytes_total") == fetched; {
 		time.Sleep(20 * time.Millisecond)
 	}
-	r.meter(r.cpu)
+	r.meter(cpu)
 	end, err := r.Strike(r.Context(), fault.Harm, name)
 	require.NoError(r, err)
 	time.Sleep(faultTime)
