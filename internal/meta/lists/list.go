@@ -205,18 +205,16 @@ func (l *readingList) mayExtend(r *pb.PathReport, blocks int, now time.Time) boo
 
 func (l *readingList) isCold(now time.Time) bool { return now.Before(l.coldUntil) }
 
-func (l *readingList) racers() int { return min(racingFronts, 1+int(l.crowd)/viewsPerFront) }
-
 // lead decides whether a view that has just reported is a front. One that extended the
 // list always is: the one furthest ahead counts.
-func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, now time.Time) bool {
+func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, racers int, now time.Time) bool {
 	retraced := l.fronts[r.View].retraced
 	maps.DeleteFunc(l.fronts, func(view uint64, f front) bool { return view == r.View || now.After(f.expires) })
 	var sameJob, sameUser, lookingAhead bool
 	for _, f := range l.fronts {
 		sameJob, sameUser, lookingAhead = sameJob || f.job == r.Job, sameUser || f.user == r.User, lookingAhead || f.lookAhead
 	}
-	wanted := len(l.fronts) < l.racers() && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
+	wanted := len(l.fronts) < racers && !sameJob || len(l.fronts) < maxFronts && !sameUser || r.LookAhead && !lookingAhead
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0

@@ -399,7 +399,7 @@ func TestAColdFrontWithoutLookAheadIsNoExcuseToThoseWithIt(t *testing.T) {
 	for _, c := range []struct{ front, follower, cold bool }{{false, false, true}, {true, true, true}, {false, true, false}} {
 		l := &readingList{fronts: map[uint64]front{}}
 		l.arrive(c.follower, now)
-		require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: c.front}, 0, true, now))
+		require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: c.front}, 0, true, 1, now))
 		assert.Equal(t, c.cold, l.segments(&pb.FollowRequest{}, now).Cold, "%+v", c)
 	}
 }
@@ -421,7 +421,7 @@ func TestOneJobsOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
 	for view := range uint64(maxFronts) {
 		l.challenged = time.Time{}
 		require.True(t, l.mayExtend(&pb.PathReport{}, 1, now))
-		require.True(t, l.lead(&pb.PathReport{View: view, Cold: true}, 0, true, now))
+		require.True(t, l.lead(&pb.PathReport{View: view, Cold: true}, 0, true, 1, now))
 	}
 	l.challenged = time.Time{}
 	assert.False(t, l.mayExtend(&pb.PathReport{}, 1, now))
@@ -431,7 +431,7 @@ func TestOneJobsOffersToOvertakeColdFrontsAreBounded(t *testing.T) {
 	for _, unlike := range []*pb.PathReport{{View: 19, Skipped: 2}, {View: 20, Skipped: 32}, {View: 21, Parallel: true}} {
 		l.challenged = time.Time{}
 		require.True(t, l.mayExtend(unlike, 1, now))
-		l.lead(unlike, 0, true, now)
+		l.lead(unlike, 0, true, 1, now)
 		l.challenged = time.Time{}
 		assert.False(t, l.mayExtend(unlike, 1, now))
 	}
@@ -545,20 +545,20 @@ func TestFollowersGoOverToAnotherListWithTheirFront(t *testing.T) {
 func TestAJobGetsNoSecondFrontWhileItsFirstFillsARegion(t *testing.T) {
 	now := time.Now()
 	l, offer := &readingList{fronts: map[uint64]front{}, created: now}, &pb.PathReport{View: 1, LookAhead: true}
-	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, now))
+	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, 1, now))
 	assert.False(t, l.mayExtend(offer, 1, now))
-	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, now.Add(firstFill)))
+	require.True(t, l.lead(&pb.PathReport{Cold: true, LookAhead: true}, 0, true, 1, now.Add(firstFill)))
 	assert.True(t, l.mayExtend(offer, 1, now.Add(firstFill)))
 }
 
 func TestAUserGetsNoFurtherFrontWhileTheirsWaitsForAPlan(t *testing.T) {
 	now := time.Now()
 	l := &readingList{fronts: map[uint64]front{}}
-	require.True(t, l.lead(&pb.PathReport{Planning: true}, 0, true, now))
+	require.True(t, l.lead(&pb.PathReport{Planning: true}, 0, true, 1, now))
 	assert.False(t, l.mayExtend(&pb.PathReport{View: 1, Job: "another"}, 1, now))
 	assert.True(t, l.mayExtend(&pb.PathReport{View: 1, User: 1}, 1, now))
 	now = now.Add(challengeInterval)
-	require.True(t, l.lead(&pb.PathReport{}, 0, true, now))
+	require.True(t, l.lead(&pb.PathReport{}, 0, true, 1, now))
 	assert.True(t, l.mayExtend(&pb.PathReport{View: 1}, 1, now))
 }
 

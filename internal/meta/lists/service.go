@@ -47,6 +47,7 @@ type Service struct {
 	mu       sync.Mutex
 	lists    library
 	copies   int
+	races    races
 	renewals map[uint64]chan struct{} // by the new list's id; closed at the end
 
 	tracker *tracker
@@ -100,9 +101,10 @@ func (s *Service) Report(ctx context.Context, r *pb.PathReport) (*pb.ListPlace, 
 		}
 	}
 	reply := &pb.ListPlace{List: l.id, Cursor: int64(t.cursor), Unplaced: int32(t.strays), Crowd: l.crowd, Home: s.id}
-	reply.Front = l.lead(r, t.cursor, len(t.beyond) > 0, now)
+	racers := s.races.racers(l, now)
+	reply.Front = l.lead(r, t.cursor, len(t.beyond) > 0, racers, now)
 	l.takings.note(r, reply.Front, now)
-	reply.Taken = l.takings.leftToOthers(r, l.racers())
+	reply.Taken = l.takings.leftToOthers(r, racers)
 	if r.Front && l.id == r.List && !l.kept && l.retrace(r.View, t.matched) >= list.ProvenHits {
 		s.lists.keep(l) // A front doesn't call Follow, where the others say that a list has proved itself.
 	}

@@ -16,7 +16,30 @@ const (
 	// A taker keeps its regions through so many of its leases, since a busy one is often late.
 	takerLeases = 5
 	maxTakings  = 256
+	// Racing spares a crowd a slow front, and costs the stores a region for each racer. So all lists share siteRacers, but have one at least.
+	siteRacers = 2 * racingFronts
+	// raceLength is how long a list counts for that, after its last report.
+	raceLength = 5 * time.Second
 )
+
+// races has the lists that have lately had a report and a crowd to race for, the latest last.
+type races []race
+
+type race struct {
+	list     uint64
+	reported time.Time
+}
+
+// racers notes a report, and returns how many fronts may race along its list.
+func (rs *races) racers(l *readingList, now time.Time) int {
+	wanted := min(racingFronts, 1+int(l.crowd)/viewsPerFront)
+	if wanted == 1 {
+		return 1
+	}
+	others := slices.DeleteFunc(*rs, func(r race) bool { return r.list == l.id || now.Sub(r.reported) > raceLength })
+	*rs = append(others[max(len(others)+1-siteRacers, 0):], race{l.id, now})
+	return min(wanted, siteRacers/len(*rs))
+}
 
 // taking is a front's word that it has a region, or is bringing it.
 type taking struct {

@@ -86,26 +86,30 @@ func (p *plan) cutLocked(o *order, most int64) (ids []block.ID, length int64) {
 func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
 	o := a.order
 	o.out++
-	o.queued++
 	a.reserved += length
 	p.askedBytes += length
 	p.claim.grow(int64(len(ids)) * askedCost)
 	askedBytes.Add(float64(length))
-	ask := site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: a.job}
-	turn := p.service.line.enter(a.user, p.subtree, ids, isSmall(o.blocks))
-	// Under load all batches end together, so askers would take nothing until the link had finished.
-	ask.Landed = func(some []block.ID) {
-		turn.landed(some)
-		p.Update(func() { p.landLocked(some) })
+	var turn *stay
+	if !p.yields {
+		turn = p.service.line.enter(a.user, p.subtree, ids, isSmall(o.blocks))
+	}
+	queued := turn != nil && !turn.hasBegun()
+	if queued {
+		o.queued++
 	}
 	go func() {
-		defer turn.end()
-		turn.await(p.ctx)
-		p.Lock()
-		o.queued--
-		p.Unlock()
+		if queued {
+			turn.awaitBeginning(p.ctx)
+			p.Update(func() { o.queued-- })
+		}
 		// A job that opens what couldn't be fetched asks for that itself, and hears why.
-		outcome, _ := p.service.stores.Hydrate(p.ctx, ask, ids)
+		var outcome site.Outcome
+		if turn == nil {
+			outcome = p.hydrateInSpareRoom(o, a.job, ids, length)
+		} else {
+			outcome = p.hydrateInTurn(a.job, ids, turn)
+		}
 		p.Update(func() {
 			p.landLocked(ids)
 			o.out--
@@ -115,6 +119,30 @@ func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
 			p.wireBytes += outcome.PulledWireBytes
 		})
 	}()
+}
+
+func (p *plan) hydrateInTurn(job string, ids []block.ID, turn *stay) site.Outcome {
+	defer turn.end()
+	turn.await(p.ctx)
+	// Under load all batches end together, so askers would take nothing until the link had finished.
+	landed := func(some []block.ID) {
+		turn.landed(some)
+		p.Update(func() { p.landLocked(some) })
+	}
+	outcome, _ := p.service.stores.Hydrate(p.ctx, site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: job, Landed: landed}, ids)
+	return outcome
+}
+
+// hydrateInSpareRoom fetches as a data set's plan does. Without room the order ends there, and the job's misses then find a data set.
+func (p *plan) hydrateInSpareRoom(o *order, job string, ids []block.ID, length int64) site.Outcome {
+	room := length + int64(len(ids))*frameCost
+	if !p.service.spare.take(p.ctx, room) {
+		p.Update(func() { o.blocks = o.blocks[:o.asked] })
+		return site.Outcome{}
+	}
+	defer p.service.spare.landed(room)
+	outcome, _ := p.service.stores.Hydrate(p.ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: job}, ids)
+	return outcome
 }
 
 func (p *plan) landLocked(ids []block.ID) {

@@ -112,12 +112,26 @@ func (s *stay) beginLocked(due time.Time) {
 	close(s.begun)
 }
 
-// await returns when it is the batch's turn, or ctx has ended.
-func (s *stay) await(ctx context.Context) {
+func (s *stay) hasBegun() bool {
+	s.line.mu.Lock()
+	defer s.line.mu.Unlock()
+	return s.lapse != nil
+}
+
+// awaitBeginning reports false if ctx ends first.
+func (s *stay) awaitBeginning(ctx context.Context) bool {
 	select {
 	case <-s.begun:
-		monitor.Sleep(ctx, time.Until(s.due))
+		return true
 	case <-ctx.Done():
+		return false
+	}
+}
+
+// await returns when it is the batch's turn, or ctx has ended.
+func (s *stay) await(ctx context.Context) {
+	if s.awaitBeginning(ctx) {
+		monitor.Sleep(ctx, time.Until(s.due))
 	}
 }
 

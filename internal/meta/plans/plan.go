@@ -270,6 +270,6 @@ func (p *plan) tellLocked(a *asker, told int, takes bool) (state *pb.PlanState, 
 	}
 	return &pb.PlanState{
 		Lease: a.lease, Landings: p.landings, Told: int64(to), Spent: a.spent, Reserved: a.reserved,
-		Wanted: o.wanted(), Settled: to == o.asked && a.reserved == 0, Queued: o.queued > 0,
+		Wanted: o.wanted(), Settled: to == o.asked && a.reserved == 0, Queued: o.queued > 0, Held: o.queued > 0 && o.queued == o.out,
 	}, landed
 }

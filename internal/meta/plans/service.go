@@ -87,9 +87,12 @@ type Service struct {
 type subtree struct {
 	snapshot tree.Version
 	dir      tree.Ino
+	yields   bool // A job that is starting must never wait for such a plan's batches.
 }
 
-func subtreeOf(a *pb.PlanAsker) subtree { return subtree{a.GetSnapshot().Tree(), tree.Ino(a.GetDir())} }
+func subtreeOf(a *pb.PlanAsker) subtree {
+	return subtree{a.GetSnapshot().Tree(), tree.Ino(a.GetDir()), a.GetYields()}
+}
 
 // New returns a service without plans, which works until ctx ends or it is closed.
 func New(ctx context.Context, open func(tree.Version) (Tree, error), stores Stores) *Service {

@@ -32,6 +32,8 @@ type Fill struct {
 	Followers int64  // views that wait for this one
 	Loading   bool   // the job is loading a cold program
 	Hydrated  bool   // no wait that earned it was for the source
+	// Yields says that these are data, which the job has come to after its start. They take only link time and room that nobody else needs.
+	Yields bool
 	// HydrateOnly leaves the files in the stores, since a list or read-ahead will bring them from there.
 	HydrateOnly bool
 	// Shared keeps the files that the job has opened, for others that go by the same selection.

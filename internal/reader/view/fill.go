@@ -26,6 +26,8 @@ type filling struct {
 	crowd     func() int64
 	scouting  atomic.Bool
 	opened    openedFiles
+	starting  *starting
+	heldPlans atomic.Int32 // that wait for their turn at the site
 
 	sync.Mutex
 	*prefetch.Regions
@@ -82,6 +84,7 @@ func (f *filling) answer(m prefetch.Miss) {
 	// A follower needs the changed files itself, since its list brings the old ones.
 	if !m.Long && m.Since == 0 && f.guide.follow.taken(around) {
 		if !m.Cold {
+			f.guide.follow.givesWay()
 			return
 		}
 		m.Following = true // Its budget may yet help the plan.
@@ -99,6 +102,7 @@ func (f *filling) answer(m prefetch.Miss) {
 	f.Unlock()
 	if chosen {
 		v.background.Go(func() {
+			fill.Yields = fill.Since == 0 && f.starting.yields(fill.Dir)
 			if !fill.HydrateOnly && fill.Since == 0 {
 				f.guide.follow.takes(fill.Dir)
 			}

@@ -224,6 +224,8 @@ func (f *following) isFront() bool {
 
 func (f *following) takes(dir tree.Ino) { f.update(func(time.Time) { f.Takes(dir) }) }
 
+func (f *following) givesWay() { f.update(func(time.Time) { f.GivesWay() }) }
+
 func (f *following) taken(dirs []tree.Ino) bool {
 	f.Lock()
 	defer f.Unlock()

@@ -16,6 +16,7 @@ const guessesOut = 2
 // guessing carries out what prefetch.Nearby decides.
 type guessing struct {
 	view      *View
+	fills     *filling
 	forecast  *forecast
 	hasOpened func(tree.Stub) bool
 	latest    chan missedFile
@@ -50,11 +51,21 @@ func (g *guessing) run() {
 	for {
 		select {
 		case file := <-g.latest:
-			g.bring(g.nearest(file))
+			// A plan that waits for its turn would come in guesses, out of turn and at several times the stores' work.
+			if g.fills.heldPlans.Load() == 0 {
+				g.bring(g.nearest(file), g.classIn(file.dir))
+			}
 		case <-g.view.ctx.Done():
 			return
 		}
 	}
+}
+
+func (g *guessing) classIn(dir tree.Ino) pb.Class {
+	if g.fills.starting.yields(dir) {
+		return pb.Class_CLASS_BACKGROUND
+	}
+	return pb.Class_CLASS_WAITED
 }
 
 func (g *guessing) nearest(file missedFile) []block.ID {
@@ -79,7 +90,7 @@ func (g *guessing) nearest(file missedFile) []block.ID {
 	})
 }
 
-func (g *guessing) bring(ids []block.ID) {
+func (g *guessing) bring(ids []block.ID, class pb.Class) {
 	v := g.view
 	var length int64
 	for _, id := range ids {
@@ -92,7 +103,7 @@ func (g *guessing) bring(ids []block.ID) {
 		g.nearby.Asked(ids)
 		g.Unlock()
 		g.forecast.add(ids)
-		outcome, _ = v.bring(v.ctx, want{Ask: site.Ask{Class: pb.Class_CLASS_WAITED, Job: v.job}, tally: &v.stats.region}, ids)
+		outcome, _ = v.bring(v.ctx, want{Ask: site.Ask{Class: class, Job: v.job}, tally: &v.stats.region}, ids)
 	}
 	v.stats.prefetchedWire.Add(outcome.PulledWireBytes)
 	v.budget.Refund(prefetch.Link, paid-outcome.PulledWireBytes)

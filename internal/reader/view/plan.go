@@ -25,6 +25,8 @@ const (
 	leaveTimeout = time.Second
 	// landingGap lets landed blocks gather between two calls.
 	landingGap = 10 * time.Millisecond
+	// takingGap lets them gather further, while more will land. A batch is a call to each store, however few blocks it has.
+	takingGap = 200 * time.Millisecond
 	// bestRatio is how well contents may compress, and so how many times its size may fit in the cache.
 	bestRatio = 4
 )
@@ -39,6 +41,7 @@ type asking struct {
 
 	takeable int64 // bytes, of which more would never fit in the cache
 	spent    int64 // on the link
+	held     bool  // as in pb.PlanState
 
 	mu     monitor.Monitor
 	landed []block.ID // and not yet taken
@@ -55,13 +58,16 @@ func (v *View) askerFor(dir tree.Ino) *pb.PlanAsker {
 // prepare has the site list a region that the job is about to earn.
 func (f *filling) prepare(dir tree.Ino) {
 	v := f.view
-	_, _ = v.host.site.Plans().Prepare(v.ctx, v.askerFor(dir), homeOf(dir)) // Asking does as much.
+	asker := v.askerFor(dir)
+	asker.Yields = f.starting.yields(dir)
+	_, _ = v.host.site.Plans().Prepare(v.ctx, asker, homeOf(dir)) // Asking does as much.
 }
 
 // followPlan asks for a fill until it has landed, or the budget is spent. It reports whether that brought much.
 func (f *filling) followPlan(fill selection.Fill) bool {
 	v := f.view
 	a := &asking{filling: f, fill: fill, asker: v.askerFor(fill.Dir), known: &pb.PlanState{Wanted: pb.MaxPlanGrant}}
+	a.asker.Yields = fill.Yields
 	if fill.HydrateOnly {
 		a.run()
 		return fill.Long && a.spent > 0
@@ -105,6 +111,7 @@ func (a *asking) take(running context.Context) bool {
 
 // nextLanded returns nil once nothing more will land.
 func (a *asking) nextLanded() (ids []block.ID) {
+	a.mu.AwaitFor(a.view.ctx, takingGap, func() bool { return len(a.landed) >= batchBlocks || a.ended })
 	a.mu.Await(a.view.ctx, func() bool {
 		ids, a.landed = a.landed, nil
 		return ids != nil || a.ended
@@ -115,6 +122,7 @@ func (a *asking) nextLanded() (ids []block.ID) {
 func (a *asking) run() {
 	v := a.view
 	defer v.leavePlan(a.asker)
+	defer a.noteHeld(false)
 	for joins := true; v.ctx.Err() == nil; {
 		request := &pb.PlanRequest{Asker: a.asker, Known: a.known, Grant: a.takeGrant(), Takes: a.takeable > 0}
 		if a.known.Settled && request.Grant == 0 {
@@ -177,6 +185,7 @@ func (a *asking) hear(reply *pb.PlanReply) {
 	if now.Queued { // No other view's turn would come sooner.
 		a.notePlanned(time.Now())
 	}
+	a.noteHeld(now.Held)
 	bought, _ := block.UnpackIDs(reply.Bought)
 	a.forecast.add(bought)
 	if landed, _ := block.UnpackIDs(reply.Landed); len(landed) > 0 {
@@ -186,6 +195,15 @@ func (a *asking) hear(reply *pb.PlanReply) {
 		a.notePlanned(time.Now())
 		a.mu.Update(func() { a.landed = append(a.landed, landed...) })
 	}
+}
+
+func (a *asking) noteHeld(held bool) {
+	if held && !a.held {
+		a.heldPlans.Add(1)
+	} else if a.held && !held {
+		a.heldPlans.Add(-1)
+	}
+	a.held = held
 }
 
 // leavePlan doesn't hold up the view's end.

@@ -24,6 +24,7 @@ type policies struct {
 	guide  guiding      // loaders
 
 	loading  loading
+	starting starting
 	forecast forecast
 
 	// onRead are told of each read, in order.
@@ -57,18 +58,19 @@ func (e *readEvent) opensFile() bool { return e.first && e.part.Start == 0 }
 func (p *policies) start(v *View) {
 	capacity := v.host.memory.Capacity()
 	p.loading.view, p.trail.view, p.orders.view = v, v, v
+	p.starting.view, p.starting.loading = v, &p.loading
 	p.ahead = readingAhead{view: v, loading: &p.loading, readThrough: p.missedInRegion, Files: prefetch.NewFiles(capacity)}
 	p.ahead.fetch = p.ahead.fetchLocked
 	p.follow = following{view: v, trail: &p.trail, opened: p.opened, Follower: prefetch.NewFollower(list.TurnOf(v.id), capacity)}
-	p.nearby = guessing{view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, latest: make(chan missedFile, 1)}
+	p.nearby = guessing{view: v, fills: &p.fills, forecast: &p.forecast, hasOpened: p.follow.hasOpened, latest: make(chan missedFile, 1)}
 	p.fills = filling{
-		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide, crowd: p.follow.crowd,
+		view: v, forecast: &p.forecast, hasOpened: p.follow.hasOpened, guide: &p.guide, crowd: p.follow.crowd, starting: &p.starting,
 		Regions: prefetch.NewRegions(), misses: make(chan miss, maxQueuedMisses),
 	}
 	p.sets = covering{view: v, forecast: &p.forecast, filling: p.fills.underWay, events: make(chan setEvent, maxQueuedMisses)}
 	p.forecast.read = &v.stats.read
 	p.guide = guiding{view: v, follow: &p.follow, trail: &p.trail, fills: &p.fills, ahead: &p.ahead, read: p.read}
-	p.onRead = append(p.onRead, p.guide.hearing, p.guide.passing, p.follow.reading, p.sets.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
+	p.onRead = append(p.onRead, p.starting.reading, p.guide.hearing, p.guide.passing, p.follow.reading, p.sets.reading, p.guide.moved, p.guide.catchUp, p.ahead.reading, p.guide.askForLead)
 
 	v.background.Go(p.fills.run)
 	v.background.Go(p.sets.run)

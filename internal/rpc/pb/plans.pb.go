@@ -85,7 +85,8 @@ type PlanAsker struct {
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"` // random, and new for each time that a view joins
 	User          uint32                 `protobuf:"varint,4,opt,name=user,proto3" json:"user,omitempty"`
-	Job           string                 `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"` // Pin.Account, which the batches that it buys are charged to
+	Job           string                 `protobuf:"bytes,5,opt,name=job,proto3" json:"job,omitempty"`        // Pin.Account, which the batches that it buys are charged to
+	Yields        bool                   `protobuf:"varint,6,opt,name=yields,proto3" json:"yields,omitempty"` // as in selection.Fill; such askers have a plan of their own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +154,13 @@ func (x *PlanAsker) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *PlanAsker) GetYields() bool {
+	if x != nil {
+		return x.Yields
+	}
+	return false
 }
 
 // PlanWish is what an asker may have, and what it has seen of its job.
@@ -336,6 +344,7 @@ type PlanState struct {
 	Wanted        int64                  `protobuf:"varint,6,opt,name=wanted,proto3" json:"wanted,omitempty"`     // the most that it could buy now
 	Settled       bool                   `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`   // all that has been bought of its order has landed, and it has heard so
 	Queued        bool                   `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`     // some batches of its order wait for their turn among the plans
+	Held          bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`         // all of them do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +431,13 @@ func (x *PlanState) GetSettled() bool {
 func (x *PlanState) GetQueued() bool {
 	if x != nil {
 		return x.Queued
+	}
+	return false
+}
+
+func (x *PlanState) GetHeld() bool {
+	if x != nil {
+		return x.Held
 	}
 	return false
 }
@@ -840,13 +856,14 @@ var File_farsnap_v4_plans_proto protoreflect.FileDescriptor
 const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\n" +
 	"\x16farsnap/v4/plans.proto\x12\n" +
-	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\x84\x01\n" +
+	"farsnap.v4\x1a\x17farsnap/v4/common.proto\"\x9c\x01\n" +
 	"\tPlanAsker\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\rR\x04user\x12\x10\n" +
-	"\x03job\x18\x05 \x01(\tR\x03job\"\xb5\x01\n" +
+	"\x03job\x18\x05 \x01(\tR\x03job\x12\x16\n" +
+	"\x06yields\x18\x06 \x01(\bR\x06yields\"\xb5\x01\n" +
 	"\bPlanWish\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x02 \x03(\rR\x04gids\x12!\n" +
@@ -860,7 +877,7 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\x04wish\x18\x02 \x01(\v2\x14.farsnap.v4.PlanWishR\x04wish\x12+\n" +
 	"\x05known\x18\x03 \x01(\v2\x15.farsnap.v4.PlanStateR\x05known\x12\x14\n" +
 	"\x05grant\x18\x04 \x01(\x03R\x05grant\x12\x14\n" +
-	"\x05takes\x18\x05 \x01(\bR\x05takes\"\xcd\x01\n" +
+	"\x05takes\x18\x05 \x01(\bR\x05takes\"\xe1\x01\n" +
 	"\tPlanState\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x1a\n" +
 	"\blandings\x18\x02 \x01(\x03R\blandings\x12\x12\n" +
@@ -869,7 +886,8 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\breserved\x18\x05 \x01(\x03R\breserved\x12\x16\n" +
 	"\x06wanted\x18\x06 \x01(\x03R\x06wanted\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12\x16\n" +
-	"\x06queued\x18\b \x01(\bR\x06queued\"h\n" +
+	"\x06queued\x18\b \x01(\bR\x06queued\x12\x12\n" +
+	"\x04held\x18\t \x01(\bR\x04held\"h\n" +
 	"\tPlanReply\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.farsnap.v4.PlanStateR\x05state\x12\x16\n" +
 	"\x06bought\x18\x02 \x01(\fR\x06bought\x12\x16\n" +
