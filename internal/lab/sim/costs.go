@@ -24,6 +24,11 @@ const (
 	cpuPerListing                  = 0.8
 	sourceTimePerBlock             = 50e-6 // of all its cores
 
+	// The stores' work for a block that crosses, with its second copy and their calls: in a prefetch's batches, and when it is waited for.
+	cpuPerColdBlock, cpuPerAwaitedBlock = 700e-6, 2e-3
+	// With Similar, so much of each environment's bytes cross. The source then reads and hashes a block in sourceTimePerCopy.
+	differingShare, sourceTimePerCopy = 0.13, 22e-6
+
 	// loaderCores is what a reader and its loader can use together.
 	loaderCores = 3
 

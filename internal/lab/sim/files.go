@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io/fs"
 	"math/bits"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ var version = tree.Version{Number: 1}
 type namespace struct {
 	model    synthetic.Tree
 	coarse   map[tree.Ino]int64 // how many more of the benchmark's files one stands for
+	copies   map[tree.Ino]bool  // the files of all environments but the first
 	entries  map[tree.Ino]*tree.Entry
 	children map[tree.Ino][]*tree.Entry
 	pages    map[tree.PageStart]page
@@ -42,7 +44,7 @@ type page struct {
 var namespaces = map[Scenario]*namespace{}
 
 func namespaceOf(s Scenario) (n *namespace, err error) {
-	key := Scenario{Files: s.Files, Seed: s.Seed, Coarse: s.Coarse}
+	key := Scenario{Files: s.Files, Seed: s.Seed, Coarse: s.Coarse, Similar: s.Similar}
 	if namespaces[key] == nil {
 		namespaces[key], err = newNamespace(key)
 	}
@@ -50,17 +52,30 @@ func namespaceOf(s Scenario) (n *namespace, err error) {
 }
 
 func newNamespace(s Scenario) (*namespace, error) {
-	model, err := synthetic.New(synthetic.Spec{Files: s.Files, Seed: s.Seed})
+	model, err := synthetic.New(synthetic.Spec{Files: s.Files, Seed: s.Seed, Similar: s.Similar})
 	if err != nil {
 		return nil, err
 	}
 	n := &namespace{
-		model: model.At(0), coarse: map[tree.Ino]int64{}, programs: map[int][]*tree.Entry{},
+		model: model.At(0), coarse: map[tree.Ino]int64{}, copies: map[tree.Ino]bool{}, programs: map[int][]*tree.Entry{},
 		entries: map[tree.Ino]*tree.Entry{}, children: map[tree.Ino][]*tree.Entry{}, pages: map[tree.PageStart]page{},
 	}
-	top, err := n.model.Lookup(synthetic.SharedSet)
+	err = n.addEnvironment(synthetic.SharedSet, s)
+	for i := 2; s.Similar && i <= synthetic.Programs && err == nil; i++ {
+		err = n.addEnvironment(fmt.Sprint(synthetic.SharedSet, "-", i), s)
+	}
+	for _, e := range n.entries {
+		if e.IsDir() {
+			n.paginate(e.Ino)
+		}
+	}
+	return n, err
+}
+
+func (n *namespace) addEnvironment(name string, s Scenario) error {
+	top, err := n.model.Lookup(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n.entries[top.Ino] = &top.Entry
 	n.entries[dataDir] = &tree.Entry{Link: tree.Link{Parent: tree.Root, Name: "data"}, Attr: tree.Attr{FileID: tree.FileID{Ino: dataDir}, Mode: top.Mode}}
@@ -76,13 +91,17 @@ func newNamespace(s Scenario) (*namespace, error) {
 			e.Size, n.coarse[e.Ino] = e.Size*times, times-1
 		}
 		n.entries[e.Ino], n.children[e.Parent] = &e, append(n.children[e.Parent], &e)
+		n.copies[e.Ino] = name != synthetic.SharedSet
 	}
-	for _, e := range n.entries {
-		if e.IsDir() {
-			n.paginate(e.Ino)
-		}
+	return nil
+}
+
+// crossingLength is what a block takes of the link.
+func (n *namespace) crossingLength(id block.ID) int64 {
+	if n.copies[id.Stub.Ino] {
+		return wireLength(id, storedRatio*differingShare)
 	}
-	return n, nil
+	return storedLength(id)
 }
 
 func (n *namespace) paginate(dir tree.Ino) {

@@ -24,10 +24,11 @@ type crossing struct {
 // wan sends blocks in the source's own order, at a fixed rate. It stands for the stores' disks too:
 // what has landed is hydrated for good.
 type wan struct {
-	files *namespace
-	pipe  line // seconds
-	rate  float64
-	asked chan struct{}
+	files  *namespace
+	pipe   line // seconds
+	rate   float64
+	asked  chan struct{}
+	stores []*node // nil unless landing costs them time
 
 	mu     sync.Mutex
 	order  *link.Order
@@ -84,22 +85,38 @@ func (w *wan) run(ctx context.Context) {
 			}
 			continue
 		}
-		sent := w.pipe.join(max(float64(storedLength(id))/w.rate, sourceTimePerBlock*w.files.standsFor(id.Stub)))
-		time.AfterFunc(onTick(sent.Add(coldDelay)), func() { close(c.landed) })
+		blocks, each := w.files.standsFor(id.Stub), sourceTimePerBlock
+		if w.files.copies[id.Stub.Ino] {
+			each = sourceTimePerCopy
+		}
+		sent := w.pipe.join(max(float64(w.files.crossingLength(id))/w.rate, each*blocks))
+		time.AfterFunc(onTick(sent.Add(coldDelay)), func() { w.land(c, blocks) })
 		sleepUntil(ctx, sent.Add(-4*tick))
 	}
+}
+
+// land needs no lock, since a crossing doesn't change once it is sent.
+func (w *wan) land(c *crossing, blocks float64) {
+	if w.stores != nil {
+		each := cpuPerColdBlock
+		if c.class == pb.Class_CLASS_WAITED {
+			each = cpuPerAwaitedBlock
+		}
+		<-w.stores[c.store].work(each * blocks)
+	}
+	close(c.landed)
 }
 
 func (w *wan) next() (block.ID, *crossing) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	id, ok := w.order.Next(storedLength)
+	id, ok := w.order.Next(w.files.crossingLength)
 	if !ok {
 		return id, nil
 	}
 	w.blocks[id].sent = true
 	if id.Stub.Ino < dataDir {
-		w.shared += storedLength(id)
+		w.shared += w.files.crossingLength(id)
 	} else {
 		w.own += storedLength(id)
 	}

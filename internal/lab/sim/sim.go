@@ -70,8 +70,8 @@ type Scenario struct {
 
 	// SharedOnly has workers stop once they have the shared files.
 	SharedOnly bool
-	// Mixed is the benchmark's variant.
-	Mixed bool
+	// Mixed and Similar are the benchmark's variants. Only with Similar does a cold block cost its store any time.
+	Mixed, Similar bool
 	// CheckpointMB, unless zero, has all workers read one file of that size, and do nothing else.
 	CheckpointMB int64
 	NoLookAhead  bool
@@ -89,6 +89,7 @@ type Scenario struct {
 }
 
 func (s *Scenario) setDefaults() {
+	s.Mixed = s.Mixed || s.Similar
 	s.SharedOnly = s.SharedOnly || s.CheckpointMB > 0
 	s.Workers, s.Stores, s.Files, s.Coarse = cmp.Or(s.Workers, 1500), cmp.Or(s.Stores, 56), cmp.Or(s.Files, 5e6), cmp.Or(s.Coarse, 1)
 	s.Mounts = cmp.Or(s.Mounts, mountsPerMachine)
@@ -179,6 +180,9 @@ func newWorld(ctx context.Context, s Scenario, files *namespace) *world {
 		n.packs = feed.NewRoot(n.ctx, n, n, storeAddress(i), storePackBytes, func(int) {})
 		w.stores, w.byAddress[storeAddress(i)], places = append(w.stores, n), n, append(places, place.Store{Name: storeAddress(i)})
 	}
+	if s.Similar {
+		w.wan.stores = w.stores
+	}
 	w.ring = place.NewRing(places)
 	var m *machine
 	for i := range s.Workers {
@@ -211,6 +215,9 @@ func (b *burst) hire() {
 			program, p.loads = int(math.Pow(mixedPrograms+1, random.Float64())), job%2 == 1
 			if program%3 == 2 {
 				p.threads = mixedThreads
+			}
+			if b.Similar {
+				program %= mixedPrograms
 			}
 		}
 		p.files = b.files.program(program)

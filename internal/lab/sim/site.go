@@ -149,7 +149,7 @@ func (n *node) readFrom(ctx context.Context, store *node, ask site.Ask, ids []bl
 			o.ColdBytes += int64(id.Len())
 		}
 		if pulled {
-			o.PulledWireBytes += storedLength(id)
+			o.PulledWireBytes += n.world.files.crossingLength(id)
 		}
 	}
 	for len(left) > 0 {
