@@ -29,3 +29,24 @@ func TestAFrontTakesAnothersRegionOnlyOnceItHasLeftThatOneBehind(t *testing.T) {
 		assert.Positive(t, taken(1))
 	})
 }
+
+func TestAFrontWithoutTheRegionFollowsOnceItIsPassed(t *testing.T) {
+	withRig(t, Scenario{Workers: 2, Files: 1e6}, func(r rig) {
+		files := r.workers[0].files
+		r.readAll(0, files[:100])
+		go func() {
+			for i := 0; monitor.Sleep(r.ctx, time.Second/4); i++ {
+				if i < 40 {
+					r.readAll(0, files[100+i:][:1])
+				}
+			}
+		}()
+		time.Sleep(5 * time.Second)
+		r.readAll(1, files[:300])
+		r.readAll(0, files[:2000])
+		time.Sleep(time.Second / 4)
+		before := r.workers[1].view.Stats().StoreWaits
+		r.readAll(1, files[300:2000])
+		assert.Less(t, r.workers[1].view.Stats().StoreWaits-before, int64(400))
+	})
+}

@@ -66,3 +66,18 @@ func TestACrowdHasSeveralTakers(t *testing.T) {
 		}
 	})
 }
+
+func TestManyCrowdsHaveOneRacerEach(t *testing.T) {
+	var all races
+	now := time.Now()
+	crowded := func(id uint64) *readingList { return &readingList{id: id, crowd: 1000} }
+	for id := range uint64(100) {
+		assert.Equal(t, 1, all.racers(&readingList{id: 100 + id}, now))
+		assert.Equal(t, racingFronts, all.racers(crowded(0), now), "lists without a crowd don't count")
+	}
+	for id := range uint64(30) {
+		all.racers(crowded(id), now)
+	}
+	assert.Equal(t, 1, all.racers(crowded(0), now))
+	assert.Equal(t, racingFronts, all.racers(crowded(0), now.Add(2*raceLength)))
+}

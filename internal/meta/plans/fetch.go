@@ -90,26 +90,23 @@ func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
 	p.askedBytes += length
 	p.claim.grow(int64(len(ids)) * askedCost)
 	askedBytes.Add(float64(length))
-	var turn *stay
+	b := batch{order: o, job: a.job, ids: ids, length: length}
+	small := isSmall(o.blocks)
+	// Without its program a job can do nothing, so that comes whatever it displaces. Data doesn't.
+	b.needsRoom = p.yields || !small && !p.listing.hasCode
 	if !p.yields {
-		turn = p.service.line.enter(a.user, p.subtree, ids, isSmall(o.blocks))
+		b.turn = p.service.line.enter(a.user, p.subtree, ids, small)
 	}
-	queued := turn != nil && !turn.hasBegun()
+	queued := b.turn != nil && !b.turn.hasBegun()
 	if queued {
 		o.queued++
 	}
 	go func() {
 		if queued {
-			turn.awaitBeginning(p.ctx)
+			b.turn.awaitBeginning(p.ctx)
 			p.Update(func() { o.queued-- })
 		}
-		// A job that opens what couldn't be fetched asks for that itself, and hears why.
-		var outcome site.Outcome
-		if turn == nil {
-			outcome = p.hydrateInSpareRoom(o, a.job, ids, length)
-		} else {
-			outcome = p.hydrateInTurn(a.job, ids, turn)
-		}
+		outcome := p.hydrate(b)
 		p.Update(func() {
 			p.landLocked(ids)
 			o.out--
@@ -121,27 +118,38 @@ func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
 	}()
 }
 
-func (p *plan) hydrateInTurn(job string, ids []block.ID, turn *stay) site.Outcome {
-	defer turn.end()
-	turn.await(p.ctx)
-	// Under load all batches end together, so askers would take nothing until the link had finished.
-	landed := func(some []block.ID) {
-		turn.landed(some)
-		p.Update(func() { p.landLocked(some) })
-	}
-	outcome, _ := p.service.stores.Hydrate(p.ctx, site.Ask{Class: pb.Class_CLASS_LOOK_AHEAD, Job: job, Landed: landed}, ids)
-	return outcome
+// batch is some blocks of an order that an asker has bought.
+type batch struct {
+	order     *order
+	job       string
+	ids       []block.ID
+	length    int64
+	turn      *stay // nil if the plan yields
+	needsRoom bool  // that the stores can spare
 }
 
-// hydrateInSpareRoom fetches as a data set's plan does. Without room the order ends there, and the job's misses then find a data set.
-func (p *plan) hydrateInSpareRoom(o *order, job string, ids []block.ID, length int64) site.Outcome {
-	room := length + int64(len(ids))*frameCost
-	if !p.service.spare.take(p.ctx, room) {
-		p.Update(func() { o.blocks = o.blocks[:o.asked] })
-		return site.Outcome{}
+// hydrate ends the order at a batch that lacks room. The job's misses then find a data set, which is told so.
+func (p *plan) hydrate(b batch) site.Outcome {
+	ask := site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: b.job}
+	if b.turn != nil {
+		defer b.turn.end()
+		b.turn.await(p.ctx)
+		// Under load all batches end together, so askers would take nothing until the link had finished.
+		ask.Class, ask.Landed = pb.Class_CLASS_LOOK_AHEAD, func(some []block.ID) {
+			b.turn.landed(some)
+			p.Update(func() { p.landLocked(some) })
+		}
 	}
-	defer p.service.spare.landed(room)
-	outcome, _ := p.service.stores.Hydrate(p.ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: job}, ids)
+	if b.needsRoom {
+		room := b.length + int64(len(b.ids))*frameCost
+		if !p.service.spare.take(p.ctx, room) {
+			p.Update(func() { b.order.blocks = b.order.blocks[:b.order.asked] })
+			return site.Outcome{}
+		}
+		defer p.service.spare.landed(room)
+	}
+	// A job that opens what couldn't be fetched asks for that itself, and hears why.
+	outcome, _ := p.service.stores.Hydrate(p.ctx, ask, b.ids)
 	return outcome
 }
 

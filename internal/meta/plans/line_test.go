@@ -124,3 +124,63 @@ func TestOnlySoManySmallPlansPass(t *testing.T) {
 		assert.InDelta(t, 2*smallWork, passed, float64(workOf(batch)))
 	})
 }
+
+func TestAPlanIsHeldOnlyWhileNoneOfItHasItsTurn(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.cut = true
+		var held []bool
+		for range 3 {
+			v := r.environment(alice)
+			v.buyAll()
+			held = append(held, v.request.Known.Held)
+		}
+		assert.Equal(t, []bool{false, false, true}, held)
+	})
+}
+
+func TestAPlanThatYieldsHoldsUpNoStart(t *testing.T) {
+	withRig(t, func(r *rig) {
+		first, second := r.environment(alice), r.environment(alice)
+		start := r.view(alice, 1<<40)
+		start.request.Asker.Dir = first.request.Asker.Dir
+		for _, v := range []*view{first, second} {
+			v.request.Asker.Yields = true
+			v.buyAll()
+		}
+		start.buyAll()
+		assert.False(t, start.request.Known.Queued)
+		together(start)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		assert.Len(t, r.byJob, 1, "the others are in the lowest class")
+		assert.EqualValues(t, 20_000*32<<10, r.byJob[start.request.Asker.Job], "it leaves none of its files to them")
+	})
+}
+
+func TestOnlyAProgramTakesRoomThatTheStoresCannotSpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		extension     string
+		files         int
+		yields, comes bool
+	}{
+		"libraries":           {".so", 2000, false, true},
+		"a package":           {".py", 100, false, true},
+		"images":              {".jpg", 2000, false, false},
+		"some, after a start": {".jpg", 100, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				r.spareRoom = 0
+				r.addFiles(top, c.extension, c.files, block.Size)
+				v := r.view(alice, 1<<40)
+				v.request.Asker.Yields = c.yields
+				together(v)
+				if c.comes {
+					assert.Len(t, r.asked, c.files)
+				} else {
+					assert.Empty(t, r.asked)
+				}
+			})
+		})
+	}
+}

@@ -28,8 +28,9 @@ type listing struct {
 	path    string
 	entries []entry // each after its directory; the first is the top
 	// gates are the distinct permissions among those. Users who pass the same gates are one audience.
-	gates []tree.Attr
-	bytes int64
+	gates   []tree.Attr
+	bytes   int64
+	hasCode bool // some file is a program or a shared library
 }
 
 type entry struct {
@@ -62,8 +63,10 @@ func readListing(ctx context.Context, t Tree, dir tree.Ino) (*listing, error) {
 			dirs = append(dirs, int32(len(l.entries)))
 		}
 		if listable || a.IsRegular() && a.Size > 0 {
-			l.entries = append(l.entries, entry{a.Stub(), a.Holes, string(name), a.Mode, parent, l.gateOf(a, gates)})
+			e := tree.Entry{Link: tree.Link{Name: string(name)}, Attr: *a}
+			l.entries = append(l.entries, entry{a.Stub(), a.Holes, e.Name, a.Mode, parent, l.gateOf(a, gates)})
 			l.bytes += entryCost + int64(len(name)+len(a.Holes))
+			l.hasCode = l.hasCode || !listable && selection.KindOf(&e).IsCode()
 		}
 		return l.bytes < maxListingBytes
 	}

@@ -53,6 +53,11 @@ type Kind struct {
 // String differs for any two kinds.
 func (k Kind) String() string { return fmt.Sprintf("%q %t", k.extension, k.program) }
 
+var library = Kind{extension: "so"}
+
+// IsCode reports whether such files are programs or shared libraries.
+func (k Kind) IsCode() bool { return k.program || k == library }
+
 // KindOf returns that of a regular file.
 func KindOf(e *tree.Entry) Kind {
 	name := strings.TrimRight(e.Name, ".0123456789")
@@ -101,7 +106,7 @@ func (c candidate) bulk() int {
 func New(fill Fill) *Selection {
 	s := &Selection{fill: fill, folders: map[tree.Ino]*folder{fill.Dir: {}}, kinds: map[Kind]*int{}}
 	if fill.Loading {
-		s.kinds[Kind{extension: "so"}] = new(1)
+		s.kinds[library] = new(1)
 	}
 	return s
 }
