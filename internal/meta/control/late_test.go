@@ -70,6 +70,10 @@ func TestALateRequestChangesNothing(t *testing.T) {
 	_, err = n.tryPin(making)
 	require.NoError(t, err)
 	require.True(t, n.pins().Pins[0].Shared(), "the call that made it private arrived again")
+	changed := n.pins().Pins[0].Changed
+	_, err = n.tryPin(sharing)
+	require.NoError(t, err, "a second attempt only waits for the first one's witnesses")
+	require.Equal(t, changed, n.pins().Pins[0].Changed)
 	pin(private)
 	_, err = n.tryPin(sharing)
 	requireRefusal(t, err, codes.Aborted, "has changed")

@@ -195,13 +195,16 @@ func (n *Node) join(tx *quorum.Tx, pin *pb.Pin, request *pb.PinRequest) (reshare
 	if !request.ChangesPin() {
 		return false, nil
 	}
+	sharing, lifetime := cmp.Or(request.Sharing, pin.Sharing), cmp.Or(request.LifetimeNanos, pin.LifetimeNanos)
 	if seen := request.Seen; seen != nil && (seen.Id != pin.Id || seen.Changed != pin.Changed) {
+		// An earlier attempt may have made this change. Starting over would never end while the witnesses are slower than an attempt's limit.
+		if seen.Id == pin.Id && seen.Changed < pin.Changed && sharing == pin.Sharing && lifetime == pin.LifetimeNanos {
+			return false, nil
+		}
 		return false, errLate
 	}
 	// It counts as a change even if the sharing is so already, which stops an earlier call that is still on its way.
-	sharing := cmp.Or(request.Sharing, pin.Sharing)
-	reshared, pin.Sharing, pin.Changed = sharing != pin.Sharing, sharing, revision(tx)
-	pin.LifetimeNanos = cmp.Or(request.LifetimeNanos, pin.LifetimeNanos)
+	reshared, pin.Sharing, pin.LifetimeNanos, pin.Changed = sharing != pin.Sharing, sharing, lifetime, revision(tx)
 	addPin(tx, pin, idAt(tx, nameKey(pin.Owner.GetUid(), pin.Name)) != pin.Id)
 	markUnwitnessed(tx, settingsMark(pin))
 	return reshared, nil
