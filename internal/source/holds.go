@@ -38,8 +38,8 @@ import (
 func (s *daemon) retentionLocked() retain.State {
 	return retain.State{
 		Held: s.held, History: s.history, Listed: s.files.Holds().Snapshots, Ledger: s.ledger,
-		Doubted: s.doubted, Restored: s.restoredLocked(), Folding: s.loop.folding, Audited: s.audited, Unsure: s.unsure, UnknownHolds: s.unknownHolds, Afresh: s.loop.afresh > 0,
-		Backup: s.backup.Snapshots, AwaitsBackup: s.awaitsBackupLocked(), Costs: s.space.Last.Snapshots, Suspects: s.audits.Suspects,
+		Doubted: s.doubted, Restored: s.restoredLocked(), Folding: s.loop.folding, Auditing: s.audited, Unsure: s.unsure, UnknownHolds: s.unknownHolds, Afresh: s.loop.afresh > 0,
+		Backup: s.backup.Snapshots, AwaitsBackup: s.awaitsBackupLocked(), Costs: s.space.Last.Snapshots, Suspects: s.audits.Suspects, Audited: s.audits.done,
 	}
 }
 

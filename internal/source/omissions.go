@@ -17,13 +17,11 @@ import (
 	"farsnap/internal/source/ledger"
 	"farsnap/internal/source/omission"
 	"farsnap/internal/source/publish"
+	"farsnap/internal/source/retain"
 )
 
 // A driver.Fallible may leave out a change. So the source audits its catalog by itself, has the next
 // snapshot mend it, and reports the wrong names. Catalog nodes pass those on to the workers that renew pins.
-
-// leastAuditRate is in files a second. A larger tree's audit takes half of its interval.
-const leastAuditRate = 10_000
 
 // auditState is zero for any other driver.
 type auditState struct {
@@ -32,6 +30,7 @@ type auditState struct {
 	rebases  bool // the fold under way builds on an earlier snapshot than the last
 	interval time.Duration
 	settled  map[uuid.UUID]bool // suspects that have been audited
+	done     retain.Audited
 	asked    int                // the operator's audits, which come first
 	stop     context.CancelFunc // ends the source's own, if one runs
 }
@@ -59,7 +58,7 @@ func (s *daemon) openAudits() (err error) {
 	if !fallible {
 		return nil
 	}
-	s.audits = auditState{driver: d, interval: d.AuditInterval(), settled: map[uuid.UUID]bool{}}
+	s.audits = auditState{driver: d, interval: d.AuditInterval(), settled: map[uuid.UUID]bool{}, done: retain.Audited{}}
 	d.UseAudit(s)
 	s.audits.Record, err = omission.Load(s.cfg.Dir)
 	return err
@@ -122,25 +121,37 @@ func (s *daemon) dueAuditLocked() tree.Snapshot {
 		return !held[id] || id != s.loop.folding && !s.retentionLocked().Knows(id)
 	})
 	maps.DeleteFunc(a.settled, func(id uuid.UUID, _ bool) bool { return !held[id] })
+	maps.DeleteFunc(a.done, func(id uuid.UUID, _ uint64) bool { return !held[id] })
 	if a.asked > 0 || s.loop.recovering || s.loop.restoring {
 		return tree.Snapshot{}
 	}
-	for _, snapshot := range holds.Snapshots {
-		regular := snapshot.Same(s.history.Newest()) && time.Since(a.At).Abs() >= a.interval && !a.Doubts.Any()
-		if (regular || slices.Contains(a.Suspects, snapshot.UUID)) && holds.Doubts[snapshot.UUID] == nil {
+	due := s.urgentAuditLocked()
+	regular := time.Since(a.At).Abs() >= a.interval && !a.Doubts.Any()
+	if newest := s.history.Newest(); due.Number == 0 && regular && holds.Snapshots.Has(newest) && holds.Doubts[newest.UUID] == nil {
+		return newest
+	}
+	return due
+}
+
+// urgentAuditLocked returns the oldest suspect or else a hold to which pins have been evacuated, if any is in sight.
+func (s *daemon) urgentAuditLocked() tree.Snapshot {
+	holds := s.files.Holds()
+	suspects := slices.DeleteFunc(slices.Clone(holds.Snapshots), func(h tree.Snapshot) bool { return !slices.Contains(s.audits.Suspects, h.UUID) })
+	for _, snapshot := range append(suspects, s.retentionLocked().ToAudit()...) {
+		if holds.Doubts[snapshot.UUID] == nil {
 			return snapshot
 		}
 	}
 	return tree.Snapshot{}
 }
 
-// pacer spares the file system, unless there is a suspect.
+// pacer spares the file system, unless an audit is urgent. A large tree's otherwise takes half of its interval.
 func (s *daemon) pacer(ctx context.Context) func(done, total int64) {
 	began := time.Now()
 	return func(done, total int64) {
-		rate := max(float64(total)/(s.audits.interval/2).Seconds(), leastAuditRate)
+		rate := max(float64(total)/(s.audits.interval/2).Seconds(), retain.AuditRate)
 		s.mu.AwaitFor(ctx, time.Duration(float64(done)/rate*float64(time.Second))-time.Since(began), func() bool {
-			return slices.ContainsFunc(s.audits.Suspects, func(id uuid.UUID) bool { return s.files.Holds().Doubts[id] == nil })
+			return s.urgentAuditLocked().Number > 0
 		})
 	}
 }
@@ -170,6 +181,7 @@ func (s *daemon) audit(ctx context.Context, snapshot tree.Snapshot, progress fun
 	}
 	s.mu.Update(func() {
 		s.audits.Passed(snapshot.Number)
+		s.audits.done[snapshot.UUID] = snapshot.Number
 		if slices.Contains(s.audits.Suspects, snapshot.UUID) {
 			s.audits.settle(snapshot.UUID)
 		}
@@ -196,6 +208,7 @@ func (s *daemon) noteFinding(ctx context.Context, snapshot tree.Snapshot, findin
 	s.mu.Update(func() {
 		a.Failed(snapshot.Number, difference, verdicts, finding.Doubts())
 		a.settle(snapshot.UUID)
+		a.done[snapshot.UUID] = s.catalog.Newest().Number + 1
 		for _, other := range unseen {
 			a.suspect(other.UUID)
 		}

@@ -65,7 +65,9 @@ func (s Budget) heldAndRoom() (held, room int64) {
 }
 
 // lead is how long a hold takes to go, apart from crossing the link.
-func (s Budget) lead() time.Duration { return 2*time.Duration(s.Config.Interval) + freeingTime }
+func (s Budget) lead() time.Duration {
+	return 2*time.Duration(s.Config.Interval) + freeingTime + s.auditTime()
+}
 
 // evacuationRate hopes for the best of a link that has never been full while there is a day to
 // find out, or a probe has just begun. After that it counts only on what the link has been seen to carry.
@@ -141,16 +143,16 @@ func (s Budget) ToEvacuate(d *pb.DestinationLedger) (holds []uint64, count uint3
 	} else if oldest == 0 && s.Meter.Last.Held >= 0 {
 		if run := s.richestRun(holds, space, space.Held-budget, int(count)/2); run != nil {
 			others := slices.DeleteFunc(holds, func(hold uint64) bool { return slices.Contains(run, hold) })
-			return slices.Concat(run, others), uint32(len(run))
+			holds, count = slices.Concat(run, others), uint32(len(run))
 		}
 	}
-	return holds, count
+	return s.wrongFirst(d, holds, count)
 }
 
 // isEvacuated reports whether a hold is unwanted, or only a precaution that no further evacuation would end.
 func (s State) isEvacuated(h *pb.Hold) bool {
 	return !slices.ContainsFunc(h.Reasons, func(reason string) bool {
-		return reason != ReasonBackup && (reason != ReasonUnconfirmed || s.Doubted[uuid.MustParse(h.Uuid)])
+		return reason != ReasonBackup && reason != ReasonVerify && (reason != ReasonUnconfirmed || s.Doubted[uuid.MustParse(h.Uuid)])
 	})
 }
 

@@ -46,8 +46,9 @@ type State struct {
 	// be restored again, from before the evacuation, which would then have lost their files.
 	Restored map[string]bool
 	Folding  uuid.UUID   // taken, and not yet in the catalog
-	Audited  uuid.UUID   // being listed by an audit
+	Auditing uuid.UUID   // being listed by an audit
 	Suspects []uuid.UUID // waiting for one, in their order
+	Audited  Audited
 
 	Unsure       bool // the driver may have forgotten holds, which a recovery would find
 	UnknownHolds bool // some holds in doubt are unknown to the catalog
@@ -88,9 +89,12 @@ func (s State) Holds() []*pb.Hold {
 	}
 	claim(s.History.Newest().UUID, ReasonNewest, "")
 	claim(s.Folding, ReasonNewest, "")
-	claim(s.Audited, ReasonVerify, "")
+	claim(s.Auditing, ReasonVerify, "")
 	for _, id := range s.Suspects[:min(len(s.Suspects), maxSuspects)] {
 		claim(id, ReasonVerify, "")
+	}
+	for _, e := range s.unproven() {
+		claim(e.Shown.UUID, ReasonVerify, "")
 	}
 	for _, name := range ledger.Destinations(s.Ledger) {
 		d := s.Ledger.Destinations[name]
