@@ -83,7 +83,7 @@ func (f *file) ReadDir(n int) ([]fs.DirEntry, error) {
 	}
 	var entries []fs.DirEntry
 	err := f.fs.view.ReadDir(f.fs.ctx, f.entry.Ino, f.offset, func(e *tree.Entry) bool {
-		entries = append(entries, &info{name: e.Name, attr: e.Attr})
+		entries = append(entries, &info{name: e.Name, attr: e.Attr, listedBy: f.fs.lease, dir: f.entry.Ino})
 		return len(entries) != n
 	})
 	f.offset += int64(len(entries))

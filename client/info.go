@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"farsnap/internal/model/tree"
+	"farsnap/internal/reader/lease"
 	"farsnap/internal/reader/view"
 )
 
@@ -18,6 +19,9 @@ type Attr = tree.Attr
 type info struct {
 	name string
 	attr Attr
+	// These are set for an entry of a listing.
+	listedBy *lease.Lease
+	dir      tree.Ino
 }
 
 func (i *info) Name() string       { return i.name }
@@ -26,10 +30,12 @@ func (i *info) ModTime() time.Time { return i.attr.Mtime.Time() }
 func (i *info) IsDir() bool        { return i.attr.IsDir() }
 func (i *info) String() string     { return fs.FormatDirEntry(i) }
 
-// Info fails as Stat does for a file that a mount covers, since the attributes are the hidden file's.
+// Info fails as Stat does for a file that a mount covers, since the attributes are the hidden file's, and for one that is known to be wrong.
 func (i *info) Info() (fs.FileInfo, error) {
 	if i.attr.IsCovered() {
 		return nil, &fs.PathError{Op: "stat", Path: i.name, Err: view.ErrCovered}
+	} else if i.listedBy != nil && i.listedBy.LookIn(i.dir, i.name).Name(i.dir, i.name) {
+		return nil, &fs.PathError{Op: "stat", Path: i.name, Err: ErrWrong}
 	}
 	return i, nil
 }

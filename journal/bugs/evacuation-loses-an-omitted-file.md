@@ -5,4 +5,4 @@
 The site's program leaves out a write, and a pin on an earlier snapshot is evacuated before any audit. The catalog shows no change, so the old version isn't copied, and the hold goes.
 The job gets `EIO`, since the later snapshot's file fails the check at the open.
 
-**Open.** An audit before each evacuation would prevent it, but takes hours while the source fills. Evacuation rests on the list, as it does on ZFS's.
+**Fix.** The earlier hold stays until the later one has been audited. See [the driver's journal](../command-driver.md#closing-the-gaps).

@@ -20,12 +20,12 @@ mended() {
 	(cd "$DATA/a/$1" && eval "$2")
 	must on source snapshot >/dev/null
 	[ "$1" != killed ] || { lab kill source && must lab start source; }
-	within 70 unlisted "$1" || missed+=" $1"
+	within 70 refused "$1" || missed+=" $1"
 	must try_snap
 	must on worker-0 unmount "$W/$1" >/dev/null
 }
 # A read would start an audit by itself.
-unlisted() { ! ls "$W/$1/a/$1" >/dev/null 2>&1; }
+refused() { stat "$W/$1/a/$1/file" 2>&1 | grep -q 'Input/output error'; }
 mended beside 'touch other'
 mended rewritten 'echo 3 >file'
 mended deleted 'rm file'

@@ -56,7 +56,7 @@ func (w *worker) Pin() *pb.Pin {
 func (w *worker) Ended() <-chan struct{}       { return w.ctx.Done() }
 func (w *worker) Waiting(lease.Wait) func()    { return func() {} }
 func (w *worker) Wrong() *lease.Wrong          { return nil }
-func (w *worker) LookIn(tree.Ino) *lease.Wrong { return nil }
+func (w *worker) LookIn(tree.Ino, string) *lease.Wrong { return nil }
 func (w *worker) Over(context.Context) bool    { return false }
 
 // run takes the benchmark's steps. A worker that fails is never ready.

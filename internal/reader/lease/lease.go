@@ -387,6 +387,7 @@ func (l *Lease) release(ctx context.Context, why error) error {
 	m.mu.Lock()
 	delete(m.leases, l)
 	m.mu.Unlock()
+	l.endLooks()
 	request := &pb.UnpinRequest{Id: l.pin.Id, Caller: l.pin.Owner}
 	if !l.ends {
 		_, useless := errors.AsType[Useless](why)

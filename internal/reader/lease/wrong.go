@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/tree"
@@ -51,54 +50,6 @@ func (l *Lease) Misled() error {
 	return fmt.Errorf("an audit has found snapshot %d wrong where the job has looked: %w", l.pin.Snapshot.GetNumber(), ErrWrong)
 }
 
-// maxLooks bounds the directories that a lease remembers, to about 5 MB. With more, it may have looked anywhere.
-const maxLooks = 200_000
-
-// looks are the directories in which a lease's views have looked, so that a finding elsewhere fails none of their jobs.
-type looks struct {
-	kept bool // set before the lease has a view
-	mu   sync.Mutex
-	dirs map[tree.Ino]struct{} // nil if they aren't known
-}
-
-// beginLooks takes what is known as the pin is granted.
-func (l *Lease) beginLooks(source *pb.SourceNews) {
-	if source.GetAudits() {
-		l.looks.mu.Lock()
-		l.looks.kept, l.looks.dirs = true, map[tree.Ino]struct{}{}
-		l.looks.mu.Unlock()
-	}
-	l.RecallWrong(source.GetOmissions()...)
-}
-
-// LookIn comes before a view shows anything of a directory. It returns Wrong.
-//
-//	view:    notes the directory, then loads what is wrong
-//	renewal: stores what is wrong under the same lock, having read the directories
-func (l *Lease) LookIn(dir tree.Ino) *Wrong {
-	if k := &l.looks; k.kept {
-		k.mu.Lock()
-		if len(k.dirs) == maxLooks {
-			k.dirs = nil
-		} else if k.dirs != nil {
-			k.dirs[dir] = struct{}{}
-		}
-		k.mu.Unlock()
-	}
-	return l.Wrong()
-}
-
-func (k *looks) reachLocked(o *pb.Omission) bool {
-	return o.Whole || k.dirs == nil || slices.ContainsFunc(o.Names, func(n *pb.WrongName) bool {
-		dir := n.Parent
-		if n.Below {
-			dir = n.Ino
-		}
-		_, looked := k.dirs[tree.Ino(dir)]
-		return looked
-	})
-}
-
 // RecallWrong takes what is known before the lease has a view. A nil omission is none.
 func (l *Lease) RecallWrong(omissions ...*pb.Omission) {
 	for _, o := range omissions {
@@ -130,7 +81,7 @@ func (l *Lease) hear(o *pb.Omission, mayMislead bool) {
 	for _, n := range w.Omission.Names {
 		w.files[tree.Ino(n.Ino)] = n.Ino != 0
 		w.names[n.Link()] = true
-		if !n.Below {
+		if !n.Below && !n.Listed {
 			w.dirs[tree.Ino(n.Parent)] = true
 		}
 	}

@@ -23,7 +23,7 @@ func IsGap(err error) bool { return errors.Is(err, ErrCovered) || status.Code(er
 
 // Lookup returns the entry of a name in a directory, or fs.ErrNotExist.
 func (v *View) Lookup(ctx context.Context, dir tree.Ino, name string) (tree.Entry, error) {
-	if v.lease.LookIn(dir).Name(dir, name) {
+	if v.lease.LookIn(dir, name).Name(dir, name) {
 		return tree.Entry{}, lease.ErrWrong
 	}
 	e, err := v.child(ctx, dir, name)
@@ -136,7 +136,7 @@ func (v *View) entry(ctx context.Context, ask func(context.Context) (*pb.EntryRe
 
 // ReadDir calls yield with a directory's entries in name order, from the one at that
 // offset, until it returns false. yield must copy an entry to keep it. An entry's name
-// shares memory with up to a page of others.
+// shares memory with up to a page of others. The lease must be told, by LookIn, of each whose attributes a job gets.
 func (v *View) ReadDir(ctx context.Context, dir tree.Ino, offset int64, yield func(*tree.Entry) bool) error {
 	return v.listForJob(ctx, dir, offset, tree.WithAttrs, yield)
 }
@@ -149,7 +149,7 @@ func (v *View) ReadNames(ctx context.Context, dir tree.Ino, offset int64, yield 
 }
 
 func (v *View) listForJob(ctx context.Context, dir tree.Ino, offset int64, detail tree.Detail, yield func(*tree.Entry) bool) error {
-	if v.lease.LookIn(dir).Listing(dir) {
+	if v.lease.LookIn(dir, lease.Listing).Listing(dir) {
 		return lease.ErrWrong
 	}
 	v.noteListing(dir, offset)

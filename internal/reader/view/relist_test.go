@@ -42,16 +42,16 @@ func (s *listedAgain) Stat(context.Context, *pb.StatRequest, ...grpc.CallOption)
 
 func (hydrated) Stretch(d time.Duration) time.Duration { return d }
 
-func (s *listedAgain) HomeLists() pb.ListsClient    { return noLists{} }
-func (s *listedAgain) Catalog() pb.CatalogClient    { return s }
-func (s *listedAgain) Answering() (_, _ bool)       { return true, true }
-func (s *listedAgain) Latest() *pb.Site             { return nil }
-func (s *listedAgain) Pin() *pb.Pin                 { return &pb.Pin{} }
-func (s *listedAgain) Ended() <-chan struct{}       { return nil }
-func (s *listedAgain) Waiting(lease.Wait) func()    { return func() {} }
-func (s *listedAgain) Wrong() *lease.Wrong          { return nil }
-func (s *listedAgain) LookIn(tree.Ino) *lease.Wrong { return nil }
-func (s *listedAgain) Over(context.Context) bool    { return false }
+func (s *listedAgain) HomeLists() pb.ListsClient            { return noLists{} }
+func (s *listedAgain) Catalog() pb.CatalogClient            { return s }
+func (s *listedAgain) Answering() (_, _ bool)               { return true, true }
+func (s *listedAgain) Latest() *pb.Site                     { return nil }
+func (s *listedAgain) Pin() *pb.Pin                         { return &pb.Pin{} }
+func (s *listedAgain) Ended() <-chan struct{}               { return nil }
+func (s *listedAgain) Waiting(lease.Wait) func()            { return func() {} }
+func (s *listedAgain) Wrong() *lease.Wrong                  { return nil }
+func (s *listedAgain) LookIn(tree.Ino, string) *lease.Wrong { return nil }
+func (s *listedAgain) Over(context.Context) bool            { return false }
 
 type noLists struct{ pb.ListsClient }
 

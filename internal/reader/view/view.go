@@ -68,7 +68,7 @@ type Lease interface {
 	Waiting(lease.Wait) (done func())
 	Over(context.Context) bool
 	Wrong() *lease.Wrong
-	LookIn(dir tree.Ino) *lease.Wrong
+	LookIn(dir tree.Ino, name string) *lease.Wrong
 }
 
 // Host holds what the views of one worker share.

@@ -215,8 +215,9 @@ type Borrower struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gids          []uint32               `protobuf:"varint,3,rep,packed,name=gids,proto3" json:"gids,omitempty"`
-	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"`        // as in PinRequest
-	Afresh        bool                   `protobuf:"varint,5,opt,name=afresh,proto3" json:"afresh,omitempty"` // likewise
+	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"`             // as in PinRequest
+	Afresh        bool                   `protobuf:"varint,5,opt,name=afresh,proto3" json:"afresh,omitempty"`      // likewise
+	Afterword     *Afterword             `protobuf:"bytes,6,opt,name=afterword,proto3" json:"afterword,omitempty"` // for a step that may end before its job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +280,74 @@ func (x *Borrower) GetAfresh() bool {
 	return false
 }
 
+func (x *Borrower) GetAfterword() *Afterword {
+	if x != nil {
+		return x.Afterword
+	}
+	return nil
+}
+
+// Afterword is how the agent tells a job that an audit has found a file wrong which its step may have read.
+type Afterword struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	JobFile       string                 `protobuf:"bytes,1,opt,name=job_file,json=jobFile,proto3" json:"job_file,omitempty"` // exists while the job runs
+	Helper        []string               `protobuf:"bytes,2,rep,name=helper,proto3" json:"helper,omitempty"`                  // the name and arguments with which the agent starts its own program
+	Env           [][]byte               `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`                        // for that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Afterword) Reset() {
+	*x = Afterword{}
+	mi := &file_farsnap_v4_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Afterword) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Afterword) ProtoMessage() {}
+
+func (x *Afterword) ProtoReflect() protoreflect.Message {
+	mi := &file_farsnap_v4_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Afterword.ProtoReflect.Descriptor instead.
+func (*Afterword) Descriptor() ([]byte, []int) {
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Afterword) GetJobFile() string {
+	if x != nil {
+		return x.JobFile
+	}
+	return ""
+}
+
+func (x *Afterword) GetHelper() []string {
+	if x != nil {
+		return x.Helper
+	}
+	return nil
+}
+
+func (x *Afterword) GetEnv() [][]byte {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
 type ViewGrant struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	View            *AgentView             `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -298,7 +367,7 @@ type ViewGrant struct {
 
 func (x *ViewGrant) Reset() {
 	*x = ViewGrant{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[2]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +379,7 @@ func (x *ViewGrant) String() string {
 func (*ViewGrant) ProtoMessage() {}
 
 func (x *ViewGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[2]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +392,7 @@ func (x *ViewGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewGrant.ProtoReflect.Descriptor instead.
 func (*ViewGrant) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{2}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ViewGrant) GetView() *AgentView {
@@ -408,7 +477,7 @@ type ResultsPlace struct {
 
 func (x *ResultsPlace) Reset() {
 	*x = ResultsPlace{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +489,7 @@ func (x *ResultsPlace) String() string {
 func (*ResultsPlace) ProtoMessage() {}
 
 func (x *ResultsPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[3]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +502,7 @@ func (x *ResultsPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsPlace.ProtoReflect.Descriptor instead.
 func (*ResultsPlace) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{3}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResultsPlace) GetPath() []byte {
@@ -467,7 +536,7 @@ type ReturnRequest struct {
 
 func (x *ReturnRequest) Reset() {
 	*x = ReturnRequest{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +548,7 @@ func (x *ReturnRequest) String() string {
 func (*ReturnRequest) ProtoMessage() {}
 
 func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[4]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +561,7 @@ func (x *ReturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnRequest.ProtoReflect.Descriptor instead.
 func (*ReturnRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{4}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReturnRequest) GetUse() string {
@@ -519,7 +588,7 @@ type ReadsReply struct {
 
 func (x *ReadsReply) Reset() {
 	*x = ReadsReply{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +600,7 @@ func (x *ReadsReply) String() string {
 func (*ReadsReply) ProtoMessage() {}
 
 func (x *ReadsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[5]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +613,7 @@ func (x *ReadsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadsReply.ProtoReflect.Descriptor instead.
 func (*ReadsReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{5}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadsReply) GetPaths() [][]byte {
@@ -574,7 +643,7 @@ type FailedReadRequest struct {
 
 func (x *FailedReadRequest) Reset() {
 	*x = FailedReadRequest{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +655,7 @@ func (x *FailedReadRequest) String() string {
 func (*FailedReadRequest) ProtoMessage() {}
 
 func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[6]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +668,7 @@ func (x *FailedReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadRequest.ProtoReflect.Descriptor instead.
 func (*FailedReadRequest) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{6}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FailedReadRequest) GetUse() string {
@@ -649,7 +718,7 @@ type FailedReadReply struct {
 
 func (x *FailedReadReply) Reset() {
 	*x = FailedReadReply{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +730,7 @@ func (x *FailedReadReply) String() string {
 func (*FailedReadReply) ProtoMessage() {}
 
 func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[7]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +743,7 @@ func (x *FailedReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReadReply.ProtoReflect.Descriptor instead.
 func (*FailedReadReply) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{7}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FailedReadReply) GetWhat() string {
@@ -721,7 +790,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +802,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[8]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +815,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{8}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AgentStatus) GetViews() []*AgentView {
@@ -818,7 +887,7 @@ type DiskCache struct {
 
 func (x *DiskCache) Reset() {
 	*x = DiskCache{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +899,7 @@ func (x *DiskCache) String() string {
 func (*DiskCache) ProtoMessage() {}
 
 func (x *DiskCache) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[9]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +912,7 @@ func (x *DiskCache) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCache.ProtoReflect.Descriptor instead.
 func (*DiskCache) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{9}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskCache) GetUsedBytes() int64 {
@@ -889,7 +958,7 @@ type AgentView struct {
 
 func (x *AgentView) Reset() {
 	*x = AgentView{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +970,7 @@ func (x *AgentView) String() string {
 func (*AgentView) ProtoMessage() {}
 
 func (x *AgentView) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[10]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +983,7 @@ func (x *AgentView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentView.ProtoReflect.Descriptor instead.
 func (*AgentView) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{10}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AgentView) GetPin() *Pin {
@@ -972,7 +1041,7 @@ type ViewUse struct {
 
 func (x *ViewUse) Reset() {
 	*x = ViewUse{}
-	mi := &file_farsnap_v4_agent_proto_msgTypes[11]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1053,7 @@ func (x *ViewUse) String() string {
 func (*ViewUse) ProtoMessage() {}
 
 func (x *ViewUse) ProtoReflect() protoreflect.Message {
-	mi := &file_farsnap_v4_agent_proto_msgTypes[11]
+	mi := &file_farsnap_v4_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1066,7 @@ func (x *ViewUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewUse.ProtoReflect.Descriptor instead.
 func (*ViewUse) Descriptor() ([]byte, []int) {
-	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{11}
+	return file_farsnap_v4_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ViewUse) GetOwner() *Owner {
@@ -1054,12 +1123,17 @@ const file_farsnap_v4_agent_proto_rawDesc = "" +
 	"\x05fresh\x183 \x01(\x04R\x05fresh\x12\x14\n" +
 	"\x05claim\x18@ \x01(\tR\x05claim\x12'\n" +
 	"\x0fdespite_restore\x18> \x01(\bR\x0edespiteRestore\x12$\n" +
-	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"Z\n" +
+	"\x0efirst_use_unix\x18? \x01(\x03R\ffirstUseUnix\"\x8f\x01\n" +
 	"\bBorrower\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x12\n" +
 	"\x04gids\x18\x03 \x03(\rR\x04gids\x12\x10\n" +
 	"\x03job\x18\x04 \x01(\tR\x03job\x12\x16\n" +
-	"\x06afresh\x18\x05 \x01(\bR\x06afresh\"\xcb\x02\n" +
+	"\x06afresh\x18\x05 \x01(\bR\x06afresh\x123\n" +
+	"\tafterword\x18\x06 \x01(\v2\x15.farsnap.v4.AfterwordR\tafterword\"P\n" +
+	"\tAfterword\x12\x19\n" +
+	"\bjob_file\x18\x01 \x01(\tR\ajobFile\x12\x16\n" +
+	"\x06helper\x18\x02 \x03(\tR\x06helper\x12\x10\n" +
+	"\x03env\x18\x03 \x03(\fR\x03env\"\xcb\x02\n" +
 	"\tViewGrant\x12)\n" +
 	"\x04view\x18\x01 \x01(\v2\x15.farsnap.v4.AgentViewR\x04view\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\tR\x03use\x12*\n" +
@@ -1150,68 +1224,70 @@ func file_farsnap_v4_agent_proto_rawDescGZIP() []byte {
 	return file_farsnap_v4_agent_proto_rawDescData
 }
 
-var file_farsnap_v4_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_farsnap_v4_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_farsnap_v4_agent_proto_goTypes = []any{
 	(*ViewRequest)(nil),       // 0: farsnap.v4.ViewRequest
 	(*Borrower)(nil),          // 1: farsnap.v4.Borrower
-	(*ViewGrant)(nil),         // 2: farsnap.v4.ViewGrant
-	(*ResultsPlace)(nil),      // 3: farsnap.v4.ResultsPlace
-	(*ReturnRequest)(nil),     // 4: farsnap.v4.ReturnRequest
-	(*ReadsReply)(nil),        // 5: farsnap.v4.ReadsReply
-	(*FailedReadRequest)(nil), // 6: farsnap.v4.FailedReadRequest
-	(*FailedReadReply)(nil),   // 7: farsnap.v4.FailedReadReply
-	(*AgentStatus)(nil),       // 8: farsnap.v4.AgentStatus
-	(*DiskCache)(nil),         // 9: farsnap.v4.DiskCache
-	(*AgentView)(nil),         // 10: farsnap.v4.AgentView
-	(*ViewUse)(nil),           // 11: farsnap.v4.ViewUse
-	(*Writable)(nil),          // 12: farsnap.v4.Writable
-	(Sharing)(0),              // 13: farsnap.v4.Sharing
-	(*Problem)(nil),           // 14: farsnap.v4.Problem
-	(*Pin)(nil),               // 15: farsnap.v4.Pin
-	(*Owner)(nil),             // 16: farsnap.v4.Owner
-	(*Empty)(nil),             // 17: farsnap.v4.Empty
+	(*Afterword)(nil),         // 2: farsnap.v4.Afterword
+	(*ViewGrant)(nil),         // 3: farsnap.v4.ViewGrant
+	(*ResultsPlace)(nil),      // 4: farsnap.v4.ResultsPlace
+	(*ReturnRequest)(nil),     // 5: farsnap.v4.ReturnRequest
+	(*ReadsReply)(nil),        // 6: farsnap.v4.ReadsReply
+	(*FailedReadRequest)(nil), // 7: farsnap.v4.FailedReadRequest
+	(*FailedReadReply)(nil),   // 8: farsnap.v4.FailedReadReply
+	(*AgentStatus)(nil),       // 9: farsnap.v4.AgentStatus
+	(*DiskCache)(nil),         // 10: farsnap.v4.DiskCache
+	(*AgentView)(nil),         // 11: farsnap.v4.AgentView
+	(*ViewUse)(nil),           // 12: farsnap.v4.ViewUse
+	(*Writable)(nil),          // 13: farsnap.v4.Writable
+	(Sharing)(0),              // 14: farsnap.v4.Sharing
+	(*Problem)(nil),           // 15: farsnap.v4.Problem
+	(*Pin)(nil),               // 16: farsnap.v4.Pin
+	(*Owner)(nil),             // 17: farsnap.v4.Owner
+	(*Empty)(nil),             // 18: farsnap.v4.Empty
 }
 var file_farsnap_v4_agent_proto_depIdxs = []int32{
 	1,  // 0: farsnap.v4.ViewRequest.borrower:type_name -> farsnap.v4.Borrower
-	12, // 1: farsnap.v4.ViewRequest.writable:type_name -> farsnap.v4.Writable
-	13, // 2: farsnap.v4.ViewRequest.sharing:type_name -> farsnap.v4.Sharing
-	10, // 3: farsnap.v4.ViewGrant.view:type_name -> farsnap.v4.AgentView
-	3,  // 4: farsnap.v4.ViewGrant.results:type_name -> farsnap.v4.ResultsPlace
-	10, // 5: farsnap.v4.AgentStatus.views:type_name -> farsnap.v4.AgentView
-	14, // 6: farsnap.v4.AgentStatus.disk:type_name -> farsnap.v4.Problem
-	14, // 7: farsnap.v4.AgentStatus.waiting:type_name -> farsnap.v4.Problem
-	9,  // 8: farsnap.v4.AgentStatus.disk_cache:type_name -> farsnap.v4.DiskCache
-	14, // 9: farsnap.v4.DiskCache.problems:type_name -> farsnap.v4.Problem
-	15, // 10: farsnap.v4.AgentView.pin:type_name -> farsnap.v4.Pin
-	11, // 11: farsnap.v4.AgentView.uses:type_name -> farsnap.v4.ViewUse
-	14, // 12: farsnap.v4.AgentView.stall:type_name -> farsnap.v4.Problem
-	14, // 13: farsnap.v4.AgentView.failed_reads:type_name -> farsnap.v4.Problem
-	16, // 14: farsnap.v4.ViewUse.owner:type_name -> farsnap.v4.Owner
-	0,  // 15: farsnap.v4.Agent.Mount:input_type -> farsnap.v4.ViewRequest
-	17, // 16: farsnap.v4.Agent.Unmount:input_type -> farsnap.v4.Empty
-	0,  // 17: farsnap.v4.Agent.Borrow:input_type -> farsnap.v4.ViewRequest
-	4,  // 18: farsnap.v4.Agent.Return:input_type -> farsnap.v4.ReturnRequest
-	4,  // 19: farsnap.v4.Agent.Inspect:input_type -> farsnap.v4.ReturnRequest
-	6,  // 20: farsnap.v4.Agent.FailedRead:input_type -> farsnap.v4.FailedReadRequest
-	4,  // 21: farsnap.v4.Agent.Reads:input_type -> farsnap.v4.ReturnRequest
-	0,  // 22: farsnap.v4.Agent.Pin:input_type -> farsnap.v4.ViewRequest
-	17, // 23: farsnap.v4.Agent.Status:input_type -> farsnap.v4.Empty
-	17, // 24: farsnap.v4.Agent.Stop:input_type -> farsnap.v4.Empty
-	2,  // 25: farsnap.v4.Agent.Mount:output_type -> farsnap.v4.ViewGrant
-	17, // 26: farsnap.v4.Agent.Unmount:output_type -> farsnap.v4.Empty
-	2,  // 27: farsnap.v4.Agent.Borrow:output_type -> farsnap.v4.ViewGrant
-	10, // 28: farsnap.v4.Agent.Return:output_type -> farsnap.v4.AgentView
-	10, // 29: farsnap.v4.Agent.Inspect:output_type -> farsnap.v4.AgentView
-	7,  // 30: farsnap.v4.Agent.FailedRead:output_type -> farsnap.v4.FailedReadReply
-	5,  // 31: farsnap.v4.Agent.Reads:output_type -> farsnap.v4.ReadsReply
-	2,  // 32: farsnap.v4.Agent.Pin:output_type -> farsnap.v4.ViewGrant
-	8,  // 33: farsnap.v4.Agent.Status:output_type -> farsnap.v4.AgentStatus
-	17, // 34: farsnap.v4.Agent.Stop:output_type -> farsnap.v4.Empty
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 1: farsnap.v4.ViewRequest.writable:type_name -> farsnap.v4.Writable
+	14, // 2: farsnap.v4.ViewRequest.sharing:type_name -> farsnap.v4.Sharing
+	2,  // 3: farsnap.v4.Borrower.afterword:type_name -> farsnap.v4.Afterword
+	11, // 4: farsnap.v4.ViewGrant.view:type_name -> farsnap.v4.AgentView
+	4,  // 5: farsnap.v4.ViewGrant.results:type_name -> farsnap.v4.ResultsPlace
+	11, // 6: farsnap.v4.AgentStatus.views:type_name -> farsnap.v4.AgentView
+	15, // 7: farsnap.v4.AgentStatus.disk:type_name -> farsnap.v4.Problem
+	15, // 8: farsnap.v4.AgentStatus.waiting:type_name -> farsnap.v4.Problem
+	10, // 9: farsnap.v4.AgentStatus.disk_cache:type_name -> farsnap.v4.DiskCache
+	15, // 10: farsnap.v4.DiskCache.problems:type_name -> farsnap.v4.Problem
+	16, // 11: farsnap.v4.AgentView.pin:type_name -> farsnap.v4.Pin
+	12, // 12: farsnap.v4.AgentView.uses:type_name -> farsnap.v4.ViewUse
+	15, // 13: farsnap.v4.AgentView.stall:type_name -> farsnap.v4.Problem
+	15, // 14: farsnap.v4.AgentView.failed_reads:type_name -> farsnap.v4.Problem
+	17, // 15: farsnap.v4.ViewUse.owner:type_name -> farsnap.v4.Owner
+	0,  // 16: farsnap.v4.Agent.Mount:input_type -> farsnap.v4.ViewRequest
+	18, // 17: farsnap.v4.Agent.Unmount:input_type -> farsnap.v4.Empty
+	0,  // 18: farsnap.v4.Agent.Borrow:input_type -> farsnap.v4.ViewRequest
+	5,  // 19: farsnap.v4.Agent.Return:input_type -> farsnap.v4.ReturnRequest
+	5,  // 20: farsnap.v4.Agent.Inspect:input_type -> farsnap.v4.ReturnRequest
+	7,  // 21: farsnap.v4.Agent.FailedRead:input_type -> farsnap.v4.FailedReadRequest
+	5,  // 22: farsnap.v4.Agent.Reads:input_type -> farsnap.v4.ReturnRequest
+	0,  // 23: farsnap.v4.Agent.Pin:input_type -> farsnap.v4.ViewRequest
+	18, // 24: farsnap.v4.Agent.Status:input_type -> farsnap.v4.Empty
+	18, // 25: farsnap.v4.Agent.Stop:input_type -> farsnap.v4.Empty
+	3,  // 26: farsnap.v4.Agent.Mount:output_type -> farsnap.v4.ViewGrant
+	18, // 27: farsnap.v4.Agent.Unmount:output_type -> farsnap.v4.Empty
+	3,  // 28: farsnap.v4.Agent.Borrow:output_type -> farsnap.v4.ViewGrant
+	11, // 29: farsnap.v4.Agent.Return:output_type -> farsnap.v4.AgentView
+	11, // 30: farsnap.v4.Agent.Inspect:output_type -> farsnap.v4.AgentView
+	8,  // 31: farsnap.v4.Agent.FailedRead:output_type -> farsnap.v4.FailedReadReply
+	6,  // 32: farsnap.v4.Agent.Reads:output_type -> farsnap.v4.ReadsReply
+	3,  // 33: farsnap.v4.Agent.Pin:output_type -> farsnap.v4.ViewGrant
+	9,  // 34: farsnap.v4.Agent.Status:output_type -> farsnap.v4.AgentStatus
+	18, // 35: farsnap.v4.Agent.Stop:output_type -> farsnap.v4.Empty
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_farsnap_v4_agent_proto_init() }
@@ -1228,7 +1304,7 @@ func file_farsnap_v4_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_farsnap_v4_agent_proto_rawDesc), len(file_farsnap_v4_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1082,8 +1082,9 @@ type WrongName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Parent        uint64                 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`     // as the snapshots have it, or 0 if they lack the name
-	Below         bool                   `protobuf:"varint,4,opt,name=below,proto3" json:"below,omitempty"` // it is a directory that stands for wrong names below it
+	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`       // as the snapshots have it, or 0 if they lack the name
+	Below         bool                   `protobuf:"varint,4,opt,name=below,proto3" json:"below,omitempty"`   // it is a directory that stands for wrong names below it
+	Listed        bool                   `protobuf:"varint,5,opt,name=listed,proto3" json:"listed,omitempty"` // its directory's listing is right to have it, with that type
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1143,13 @@ func (x *WrongName) GetIno() uint64 {
 func (x *WrongName) GetBelow() bool {
 	if x != nil {
 		return x.Below
+	}
+	return false
+}
+
+func (x *WrongName) GetListed() bool {
+	if x != nil {
+		return x.Listed
 	}
 	return false
 }
@@ -3268,12 +3276,13 @@ const file_farsnap_v4_control_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12+\n" +
 	"\x05names\x18\x03 \x03(\v2\x15.farsnap.v4.WrongNameR\x05names\x12\x14\n" +
 	"\x05whole\x18\x04 \x01(\bR\x05whole\x12(\n" +
-	"\x10found_unix_nanos\x18\x05 \x01(\x03R\x0efoundUnixNanos\"_\n" +
+	"\x10found_unix_nanos\x18\x05 \x01(\x03R\x0efoundUnixNanos\"w\n" +
 	"\tWrongName\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x14\n" +
-	"\x05below\x18\x04 \x01(\bR\x05below\"<\n" +
+	"\x05below\x18\x04 \x01(\bR\x05below\x12\x16\n" +
+	"\x06listed\x18\x05 \x01(\bR\x06listed\"<\n" +
 	"\fWorkersReply\x12,\n" +
 	"\aworkers\x18\x01 \x03(\v2\x12.farsnap.v4.WorkerR\aworkers\"\xc7\x01\n" +
 	"\x06Worker\x12\x12\n" +

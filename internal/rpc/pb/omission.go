@@ -19,11 +19,11 @@ func (o *Omission) Without(known *Omission) *Omission {
 		return &Omission{}
 	}
 	type name struct {
-		path        string
-		parent, ino uint64
-		below       bool
+		path          string
+		parent, ino   uint64
+		below, listed bool
 	}
-	key := func(n *WrongName) name { return name{string(n.Path), n.Parent, n.Ino, n.Below} }
+	key := func(n *WrongName) name { return name{string(n.Path), n.Parent, n.Ino, n.Below, n.Listed} }
 	has := map[name]bool{}
 	for _, n := range known.GetNames() {
 		has[key(n)] = true

@@ -12,6 +12,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"farsnap/internal/catalog"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
@@ -145,7 +147,8 @@ func (f *Finding) wrongIn(ctx context.Context, c *catalog.Catalog, d driver.Fall
 		if found, err := d.Stat(ctx, snapshot.UUID, name); err != nil {
 			return wrong, err
 		} else if misleads(stored, found) {
-			wrong = append(wrong, &pb.WrongName{Path: []byte(name), Parent: uint64(l.Parent), Ino: uint64(e.Ino)})
+			listed := stored != nil && found != nil && stored.Mode&unix.S_IFMT == found.Mode&unix.S_IFMT
+			wrong = append(wrong, &pb.WrongName{Path: []byte(name), Parent: uint64(l.Parent), Ino: uint64(e.Ino), Listed: listed})
 		}
 	}
 	return lift(r, wrong)

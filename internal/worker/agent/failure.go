@@ -149,6 +149,14 @@ func (m *mounted) problemLocked(uid uint32) *pb.Problem {
 	}
 }
 
+// newsLocked returns a channel that tell closes.
+func (u *use) newsLocked() <-chan struct{} {
+	if u.news == nil {
+		u.news = make(chan struct{})
+	}
+	return u.news
+}
+
 // tell ends the calls that wait for the use's failure.
 func (u *use) tell() {
 	if u.news != nil {
@@ -163,11 +171,10 @@ func (s service) FailedRead(ctx context.Context, r *pb.FailedReadRequest) (*pb.F
 		var idle bool
 		var news <-chan struct{}
 		_, u := s.findUse(func(_ *mounted, u *use) bool {
-			if u.ID == r.Use && u.news == nil {
-				u.news = make(chan struct{})
+			if u.ID == r.Use {
+				failure, gap, news = u.Failure, u.Gap, u.newsLocked()
+				idle, misled = u.idle, u.Misled
 			}
-			failure, gap, news = u.Failure, u.Gap, u.news
-			idle, misled = u.idle, u.Misled
 			return u.ID == r.Use
 		})
 		if u == nil {

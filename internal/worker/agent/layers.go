@@ -82,7 +82,7 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 		defer request.Proof.Close()
 	}
 	if w.JobFile != "" || len(w.Keep) > 0 && !u.Shell { // An idle shell's view must be free to end.
-		request.Hold = func(id string) error { return a.holdFor(id, m, u) }
+		request.Hold = func(id string) error { return a.holdFor(m, u, &use{ID: id}) }
 	}
 	u.layer, top, err = a.layers.Join(ctx, request)
 	u.layerTook = time.Since(request.Since)
@@ -91,16 +91,16 @@ func (a *agent) topFor(ctx context.Context, caller *local.Caller, r *pb.ViewRequ
 
 var errNoKept = errors.New("the directory that keeps the writes didn't come with the call")
 
-// holdFor keeps a view between a job's steps and until its writes are compared with it, by a use that has the id of the job's layer.
-// Its process is the machine's first, so only releaseHold ends it.
-func (a *agent) holdFor(id string, m *mounted, step *use) error {
+// holdFor completes a use that keeps a view between a job's steps. Its process is the machine's first, so no exit ends it.
+// One for a layer has that layer's id, and lasts until the writes are compared with the view.
+func (a *agent) holdFor(m *mounted, step, hold *use) error {
 	first, err := local.FindProcess(1)
 	if err != nil {
 		return err
 	}
 	a.mu.Lock()
-	if a.views[m.id] != nil {
-		hold := &use{ID: id, Owner: step.Owner, Path: step.Path, Since: step.Since, Process: first, ForJob: true, Groups: step.Groups}
+	if a.views[m.id] != nil && !m.hasAfterwordLocked(hold.Afterword) {
+		hold.Owner, hold.Path, hold.Since, hold.Process, hold.ForJob, hold.Groups = step.Owner, step.Path, step.Since, first, true, step.Groups
 		m.Uses = append(m.Uses, hold)
 		a.watchLocked(m, hold)
 	}
@@ -121,7 +121,7 @@ func (a *agent) releaseStrayHolds() {
 	defer a.mu.Unlock()
 	for _, m := range a.views {
 		for _, u := range m.Uses {
-			if u.isHold() && !slices.ContainsFunc(layers, func(l *pb.Layer) bool { return l.Id == u.ID }) {
+			if u.isHold() && u.Afterword == nil && !slices.ContainsFunc(layers, func(l *pb.Layer) bool { return l.Id == u.ID }) {
 				go a.endUse(m, u)
 			}
 		}

@@ -53,6 +53,8 @@ type use struct {
 	Failure string `json:"failure,omitzero"` // a job's first failed read
 	Gap     string `json:"gap,omitzero"`     // its first error at a gap that another user may have made
 	Misled  string `json:"misled,omitzero"`  // fails the job at its end: see followWrong
+	// Afterword is set in a hold that outlasts a step only for that.
+	Afterword *pb.Afterword `json:"afterword,omitzero"`
 	// news is closed at each of those, or at the use's end.
 	news     chan struct{}
 	deserted bool // its job has said that no process of it is left
@@ -74,7 +76,7 @@ type use struct {
 
 func (u *use) isMount() bool { return u.Process.PID == 0 }
 
-// isHold reports whether the use keeps the view for a layer, between a job's steps.
+// isHold reports whether the use keeps the view for a layer or an afterword, between a job's steps.
 func (u *use) isHold() bool { return u.ForJob && u.Process.PID == 1 }
 
 func (u *use) end() {
@@ -99,7 +101,10 @@ func (a *agent) grant(ctx context.Context, caller *local.Caller, r *pb.ViewReque
 	if err != nil {
 		return nil, err
 	}
-	if err = a.deliver(ctx, caller, r, m, u, dir); err != nil {
+	if err = a.deliver(ctx, caller, r, m, u, dir); err == nil {
+		err = a.holdForAfterword(m, u, r.Borrower.GetAfterword())
+	}
+	if err != nil {
 		a.endUse(m, u)
 		return nil, err
 	}
@@ -300,6 +305,12 @@ func (a *agent) watchLocked(m *mounted, u *use) {
 			if u.Process.Wait(ctx) == nil {
 				a.endUse(m, u)
 			}
+		}()
+	}
+	if u.Afterword != nil {
+		go func() {
+			a.followAfterword(ctx, u)
+			a.endUse(m, u)
 		}()
 	}
 	if u.Shell {

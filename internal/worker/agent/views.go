@@ -98,6 +98,7 @@ func (a *agent) addUse(u *use, o opened, options view.Options, ways []tree.Entry
 		a.mu.Lock()
 		if err = a.admitLocked(u); err == nil { // The agent may have begun to stop.
 			m.lease, m.view = o.lease, o.view
+			m.lease.KeepLooks(looksPath(m.id))
 			a.serveLocked(m, device)
 			m.keepLocked(ways)
 		}
@@ -136,7 +137,7 @@ func (a *agent) serveLocked(m *mounted, device *os.File) {
 	}
 	m.public = slices.ContainsFunc(m.Uses, (*use).isMount)
 	m.fs.Watch(m.device, func(failure fusefs.Failure) { a.noteFailure(m, failure) })
-	m.fs.Refuse(m.lease.Wrong)
+	m.fs.Refuse(m.lease)
 	go a.followWrong(m)
 	m.fs.FindOverlays(func(thread int) []uint64 { return overlaysOf(thread, m.id) })
 	m.lieUnderLayer()
@@ -176,6 +177,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 		m.recorder, m.writer = m.openRecorder(), a.writerOver(id)
 		if r != nil {
 			m.record, m.lease = *r, a.leases.Resume(r.Pin)
+			m.lease.ResumeLooks(looksPath(id))
 			m.lease.RecallWrong(r.Wrong)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
 				m.device = mounts.DeviceOf(id)
@@ -269,6 +271,7 @@ func removeFromMemory(view string) {
 	_ = os.Remove(abortedPath(view))
 	_ = os.Remove(cachedPath(view))
 	_ = os.Remove(copiesPath(view))
+	_ = os.Remove(looksPath(view))
 }
 
 // reportLocked describes the view to a user.

@@ -10,8 +10,11 @@ import (
 	"farsnap/internal/model/tree"
 )
 
+// looksPath is like cachedPath, for the names that a view has shown.
+func looksPath(view string) string { return "/run/farsnap-" + view + ".looks1" }
+
 // followWrong acts on each word that a view's snapshot lacks changes. Its jobs run on, since most
-// never touch those files. But none succeeds if the view has looked where they are, since it may have read one already.
+// never touch those files. But none succeeds if the view has shown one already.
 func (a *agent) followWrong(m *mounted) {
 	live := m.fs.Live()
 	for told := 0; ; {
@@ -22,7 +25,7 @@ func (a *agent) followWrong(m *mounted) {
 		}
 		misled := m.lease.Wrong().Misled
 		a.noteWrong(m, misled > told)
-		for !m.fs.Serving() || m.expireWrong() != nil {
+		for !m.fs.Serving() || m.expireWrong() != nil || a.layers.ForgetNames(m.id) != nil {
 			if !monitor.Sleep(live, time.Second) {
 				return
 			}
@@ -38,6 +41,7 @@ func (a *agent) noteWrong(m *mounted, misled bool) {
 	for _, u := range m.Uses {
 		if misled {
 			u.Misled = m.lease.Misled().Error()
+			u.tell()
 		}
 	}
 	a.mu.Unlock()

@@ -103,7 +103,8 @@ type FS struct {
 	cached    cached
 	dev       uint64
 	report    func(Failure)
-	wrong     func() *lease.Wrong // may be nil
+	lease     *lease.Lease // may be nil
+	offered   atomic.Int64 // see mayIntroduce
 
 	requests, uses atomic.Int64
 	loader         atomic.Pointer[Loader]

@@ -72,7 +72,7 @@ func (f *FS) readDir(c *call, room []byte) (int, error) {
 				return true
 			}
 		}
-		if !e.IsCovered() && !f.isWrong(uint64(e.Ino)) { // The kernel must look that up, and get the error.
+		if f.mayIntroduce(f.ino(in.NodeId), e) {
 			*slot = f.introduce(e)
 		}
 		return true

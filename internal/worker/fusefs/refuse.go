@@ -11,10 +11,26 @@ import (
 
 // Refuse has requests for the attributes of wrong files fail, and with them each path through one.
 // The top is spared, so that it can be unmounted. Call it before Serve.
-func (f *FS) Refuse(wrong func() *lease.Wrong) { f.wrong = wrong }
+func (f *FS) Refuse(l *lease.Lease) { f.lease = l }
 
 func (f *FS) isWrong(node uint64) bool {
-	return f.wrong != nil && node != topNode && !isFrame(node) && f.wrong().File(tree.Ino(node))
+	return f.lease != nil && node != topNode && !isFrame(node) && f.lease.Wrong().File(tree.Ino(node))
+}
+
+// exactListings is how many entries an audited view lists without their attributes. Each that the job uses then costs a
+// lookup, but a finding in any other can't fail it. See journal/command-driver.md.
+const exactListings = 100_000
+
+// mayIntroduce reports whether a listing may give the kernel an entry's attributes, which the job can then use unseen.
+// If not, the kernel must look it up, and gets any error.
+func (f *FS) mayIntroduce(dir tree.Ino, e *tree.Entry) bool {
+	if f.lease != nil && f.lease.Audited() {
+		if f.offered.Add(1) <= exactListings {
+			return false
+		}
+		f.lease.LookIn(dir, e.Name)
+	}
+	return !e.IsCovered() && !f.isWrong(uint64(e.Ino))
 }
 
 // Serving reports whether Serve has begun, as Expire and ExpireAbsence need.

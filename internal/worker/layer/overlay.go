@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"strings"
@@ -70,6 +71,28 @@ var overlayer = defineTask("farsnap-overlay", func(o overlayOrder) (none struct{
 	}
 	return none, err
 })
+
+// ForgetNames has the overlay on a view, if there is one, look up again the names that aren't in use. It caches
+// absences where FUSE can't expire them, and Linux drops those of any file system that is reconfigured.
+func (s *Set) ForgetNames(view string) error {
+	for _, l := range s.matching(func(l *layer) bool { return l.View == view }) {
+		top, _, err := openMount(l.path(topDir), unix.O_PATH)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		config, err := unix.Fspick(int(top.Fd()), "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC)
+		if top.Close(); err == nil {
+			err = unix.FsconfigReconfigure(config)
+			unix.Close(config)
+		}
+		if err != nil {
+			return os.NewSyscallError("reconfigure the overlay", err)
+		}
+	}
+	return nil
+}
 
 // imitate gives the upper directory the owner, mode, ACLs and times of the view's top. The overlay
 // takes those of its own top from there, and copies them by itself only further down.

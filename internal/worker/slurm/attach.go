@@ -219,7 +219,7 @@ func (s *step) borrow(ctx context.Context, cfg *config.Config, options Options, 
 	if err != nil {
 		return nil, nil, err
 	}
-	s.borrower.Job = pb.JobOf(r.Own, r.Submission)
+	s.borrower.Job, s.borrower.Afterword = pb.JobOf(r.Own, r.Submission), s.afterword(cfg)
 	// An earlier run, or an earlier job with this id, may have ended the name. No later step may
 	// start it again, since that would be a second tree.
 	s.borrower.Afresh = (s.batch || s.first) && r.pinName() == r.Own

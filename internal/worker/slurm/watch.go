@@ -171,7 +171,7 @@ func (r stepReads) check() error {
 		text, _ := command(patience, "squeue", "--all", "--local", "--noheader", "--jobs="+r.job, "--Format=JobID: ,RestartCnt: ,admin_comment:"+endOfComment)
 		for listed := range strings.SplitSeq(text, endOfComment+"\n") {
 			if fields := strings.SplitN(listed, " ", 3); len(fields) == 3 && fields[0] == r.job && strings.Contains(fields[2]+",", failedReadNote+fields[1]+",") {
-				return errors.New("a read has failed in another step of the job")
+				return errors.New("a read has failed in another step of the job, or an audit has found a file wrong that it may have read")
 			}
 		}
 	}
