@@ -138,8 +138,43 @@ That tester, who didn't write them, compared three scripts with their versions i
 | `finding-spares-right-snapshots` | Stricter: the wrong name must fail, and a right file in the directory above must read. It has no right file among the 1,500, which would fail |
 | `snapshot-is-wrong-throughout` | As strict about errors and mending, with a workload that still reaches the limit. It requires a right file to fail, so it checks the manual's limit, not the aim |
 
-**None holds the driver to "costs no other job anything", and the driver falls short of it.** On real processes, running jobs failed that had read only a right file in the wrong one's directory,
-or had shared a view with a job that looked there, or whose agent had restarted. So one wrong name at the top fails each running job that has opened a file from there. The manual states each case.
+**None holds the driver to "costs no other job anything", and the driver fell short of it.** Until [the changes below](#closing-the-gaps), running jobs failed that had read only a right file in the wrong one's directory,
+or had shared a view with a job that looked there, or whose agent had restarted. So one wrong name at the top failed each running job that had opened a file from there.
+
+## Closing the gaps
+
+**Evacuation.** It goes by the catalog, so a move is only as right as the snapshot that it goes to.
+
+| Option | |
+|---|---|
+| Audit, and then move | Pins move only to the head, which is another one by the end of an audit |
+| Compare the pin's files with the new hold | A second kind of audit, for each pin. Most pins have the whole tree |
+| Move, and keep the earlier hold until the new one is audited | Chosen. The audit runs beside the copying, one serves all pins of a move, and the destination needn't know |
+
+A failed audit still proves a hold for pins that have moved past its mending, since that move copies the stale versions. Without this, a program that omits something in each list would have kept the first hold for good.
+Which holds were audited is only in memory. After a restart the oldest hold of a pin's range stands in, which has whatever a later one has.
+The cost is a full audit for each snapshot that pins move to, and the default budget leaves time for one.
+
+**Which jobs fail.** A view remembered directories, so a job failed that had read a right file beside a wrong one. It now remembers hashes of names, and appends them to a file in memory for the next agent.
+A Bloom filter in a mapped file was the other choice: it needs no lock, but takes its megabytes in each view, and fails right jobs by chance.
+A finding says whether the listing was right, as it is for an edited file. But a listing hands the kernel all attributes, which the job can then use unseen. So an audited view leaves them out of its first 20,000 files, and after that counts them as seen.
+
+Each of those files that the job does use then costs a lookup. These are seconds in a new view, three runs each, on four cores of a machine with a load of 115 to 140:
+
+| | Attributes always | Without for 100,000 entries | For 20,000 files |
+|---|---|---|---|
+| `du` of 50,000 files | 0.47–0.53 | 2.6–3.2 | 1.7–1.9 |
+| `du` of 300,000 | 2.9–3.2 | 7.9–8.5 | 4.6–4.8 |
+| `find -name` in those | 0.43–0.64 | 1.2–1.4 | 0.42–0.57 |
+
+So a job on a `command` source pays up to 1.7 s once. With no limit, every walk would have taken six times as long, to spare a rare failure.
+
+Jobs that share a view still share the blame, and so does a name that only the loader looked up: the kernel's cache hides who has used it.
+
+**Ended steps.** A hold keeps the step's view until the job ends, and the agent starts a helper that leaves the same note as a failed read.
+A watcher that stays behind would be a process for each job and node, which Slurm may kill. Sending the names to the job's pin would be new state on the catalog nodes, with its own restore.
+
+Two scripts took a failed `ls` as the sign that a view had been told of an edited file. They now `stat` the file.
 
 ## Missing
 

@@ -17,15 +17,15 @@ func (f *FS) isWrong(node uint64) bool {
 	return f.lease != nil && node != topNode && !isFrame(node) && f.lease.Wrong().File(tree.Ino(node))
 }
 
-// exactListings is how many entries an audited view lists without their attributes. Each that the job uses then costs a
+// exactListings is how many files an audited view lists without their attributes. Each that the job uses then costs a
 // lookup, but a finding in any other can't fail it. See journal/command-driver.md.
-const exactListings = 100_000
+const exactListings = 20_000
 
 // mayIntroduce reports whether a listing may give the kernel an entry's attributes, which the job can then use unseen.
 // If not, the kernel must look it up, and gets any error.
 func (f *FS) mayIntroduce(dir tree.Ino, e *tree.Entry) bool {
 	if f.lease != nil && f.lease.Audited() {
-		if f.offered.Add(1) <= exactListings {
+		if !e.IsDir() && f.offered.Add(1) <= exactListings {
 			return false
 		}
 		f.lease.LookIn(dir, e.Name)
