@@ -149,7 +149,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 			return err
 		}
 		if agreed != nil {
-			rules := &keep.Node{Catalog: c, Control: agreed, Stores: store.Keeper{Site: stores}, NextHead: r.NextHead}
+			rules := &keep.Node{Catalog: c, Control: agreed, Stores: store.Remote{Site: stores}, NextHead: r.NextHead}
 			rules.Register(server)
 			fetching := plans.New(ctx, func(v tree.Version) (plans.Tree, error) { return c.At(v) }, stores)
 			defer fetching.Close()

@@ -160,7 +160,7 @@ func TestAStoreIsRepairingAsSoonAsItKnowsOfALoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 3, copies, func(r *rig) {
-				r.timing.tick, r.timing.keptLost, r.timing.copiesLost = time.Second/2, time.Hour, time.Hour
+				r.timing.tick, r.timing.evacuatedLost, r.timing.copiesLost = time.Second/2, time.Hour, time.Hour
 			})
 			ids := files(100, 100)
 			if r.read("job", ids); copies == 1 {

@@ -204,7 +204,7 @@ func TestEvacuatedCopiesOnAStoresOnlyDiskAreReplacedWhenItHangsOrFails(t *testin
 				begin = func() { failing.Store(true) }
 			}
 			r.evacuate(ids, r.pin())
-			time.Sleep(5 * r.timing.keptLost) // New labels are checked once more when they are quiet.
+			time.Sleep(5 * r.timing.evacuatedLost) // New labels are checked once more when they are quiet.
 			r.settle()
 			begin()
 			r.eventually("two other copies", func() bool { return len(r.nodes[1].labelled())+len(r.nodes[2].labelled()) == 2*len(ids) })

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	keptCopies = 2
-	keepBatch  = 1024
-	keepCalls  = 4
+	evacuatedCopies = 2
+	keepBatch       = 1024
+	keepCalls       = 4
 	// keepTimeout allows for a store that is busy checking a batch's frames.
 	keepTimeout = 20 * time.Second
 	// crowdedPatience is how long a move that holds some of the share waits for a store that may have more.
@@ -75,28 +75,28 @@ type Shortfall struct {
 	Astray     bool       // Mark has passed over a store, and must be repeated once that answers
 }
 
-// Keeper is the catalog nodes' end of evacuation.
-type Keeper struct{ Site *site.Site }
+// Remote is the site's stores, for a caller that evacuates or marks blocks.
+type Remote struct{ Site *site.Site }
 
 // Keep returns once each block is in two checked and synced copies that stay while any of the
 // move's pins needs it. They are on two machines if the site has two, and in two racks if stores in
 // two will take them. A site with one store gets ErrOneStore, unless it accepts one copy.
 // Keep waits for stores that are down, and tells waiting why. It is safe to repeat.
-func (k Keeper) Keep(ctx context.Context, move Move, ids []block.ID, waiting func(error)) (Shortfall, error) {
-	return k.keep(ctx, move.lines(), move.Rescue || move.FirstCopy, ids, waiting)
+func (rs Remote) Keep(ctx context.Context, move Move, ids []block.ID, waiting func(error)) (Shortfall, error) {
+	return rs.keep(ctx, move.lines(), move.Rescue || move.FirstCopy, ids, waiting)
 }
 
-func (k Keeper) keep(ctx context.Context, claim []string, oneWillDo bool, ids []block.ID, waiting func(error)) (Shortfall, error) {
+func (rs Remote) keep(ctx context.Context, claim []string, oneWillDo bool, ids []block.ID, waiting func(error)) (Shortfall, error) {
 	var crowded time.Time // since when the stores that answer have lacked room
 	for {
-		current, err := k.Site.Current(ctx)
+		current, err := rs.Site.Current(ctx)
 		if err != nil {
 			return Shortfall{}, err
 		}
 		if lacksSecondStore(current) && !oneWillDo {
 			return Shortfall{}, ErrOneStore
 		}
-		placed, err := newPlacer(k.Site, current, claim).keep(ctx, ids, false)
+		placed, err := newPlacer(rs.Site, current, claim).keep(ctx, ids, false)
 		if !LacksRoom(err) || crowded.IsZero() {
 			crowded = time.Now()
 		}
@@ -110,42 +110,42 @@ func (k Keeper) keep(ctx context.Context, claim []string, oneWillDo bool, ids []
 }
 
 // Find has the blocks hydrated, and returns those that can't be. It gives up when it can't tell.
-func (k Keeper) Find(ctx context.Context, ids []block.ID) (Shortfall, error) {
+func (rs Remote) Find(ctx context.Context, ids []block.ID) (Shortfall, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, repairTimeout, errFindTimeout)
 	defer cancel()
-	outcome, err := k.Site.Hydrate(ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: pb.StoresAccount}, ids)
+	outcome, err := rs.Site.Hydrate(ctx, site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: pb.StoresAccount}, ids)
 	return Shortfall{Lost: outcome.Gone, Unreadable: outcome.Failed}, err
 }
 
 var errFindTimeout = errors.New("some evacuated blocks weren't found within a minute; see `farsnap status`")
 
 // Release has the stores free what pins have abandoned, without waiting for their next look.
-func (k Keeper) Release(ctx context.Context) {
+func (rs Remote) Release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, keepTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, m := range k.Site.Latest().GetStores() {
+	for _, m := range rs.Site.Latest().GetStores() {
 		calls.Go(func() {
-			ctx, done := k.Site.StorePeer(m.Address).WhileUp(ctx) // A pin that can't wait may be next.
+			ctx, done := rs.Site.StorePeer(m.Address).WhileUp(ctx) // A pin that can't wait may be next.
 			defer done()
-			_, _ = k.Site.Store(m.Address).Release(ctx, &pb.Empty{})
+			_, _ = rs.Site.Store(m.Address).Release(ctx, &pb.Empty{})
 		})
 	}
 	calls.Wait()
 }
 
 // Capacity returns that of all stores together. One that doesn't answer counts as much as the largest.
-func (k Keeper) Capacity(ctx context.Context) int64 {
+func (rs Remote) Capacity(ctx context.Context) int64 {
 	ctx, cancel := context.WithTimeout(ctx, crowdedPatience)
 	defer cancel()
-	stores := k.Site.Latest().GetStores()
+	stores := rs.Site.Latest().GetStores()
 	capacities := make([]int64, len(stores))
 	var calls sync.WaitGroup
 	for i, m := range stores {
 		calls.Go(func() {
-			ctx, done := k.Site.StorePeer(m.Address).WhileUp(ctx)
+			ctx, done := rs.Site.StorePeer(m.Address).WhileUp(ctx)
 			defer done()
-			reply, _ := k.Site.Store(m.Address).Status(ctx, &pb.Empty{})
+			reply, _ := rs.Site.Store(m.Address).Status(ctx, &pb.Empty{})
 			capacities[i] = reply.GetCapacityBytes()
 		})
 	}

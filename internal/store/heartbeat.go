@@ -112,6 +112,9 @@ func (s *Store) tellThoseDue(ctx context.Context, calls *sync.WaitGroup, turns c
 	}
 }
 
+// isHeard reports whether a heartbeat of that store has arrived.
+func (p *peer) isHeard() bool { return p.run.Load() != 0 }
+
 func (p *peer) news(run uint64, c condition) news {
 	n := news{run: run, yourRun: p.run.Load(), condition: c}
 	n.offered = p.offered.Load() == n.yourRun && !p.owed.Load()
@@ -132,7 +135,7 @@ func (s *Store) heartbeatFor(p *peer) (*pb.StoreHeartbeat, *news) {
 	if n.offered {
 		heartbeat.OfferedRun = n.yourRun
 	}
-	heartbeat.Groups, heartbeat.Regrouped = true, s.disk.Grouped()
+	heartbeat.Regrouped = s.disk.Grouped()
 	writes := s.disk.Pace()
 	heartbeat.WriteCostNanos, heartbeat.WriteWaitNanos, heartbeat.Lagging = int64(writes.Cost), int64(writes.Wait), n.lagging
 	stats := s.disk.Stats()
@@ -152,7 +155,6 @@ func (s *Store) hear(p *peer, heartbeat *pb.StoreHeartbeat) {
 	p.unlinked.Store(heartbeat.Unlinked)
 	p.failing.Store(heartbeat.Failing)
 	p.hearPace(heartbeat)
-	p.groups.Store(heartbeat.Groups)
 	p.regrouped.Store(heartbeat.Regrouped)
 	p.run.Store(heartbeat.Run)
 	p.settled.Store(heartbeat.OfferedRun == run)

@@ -150,7 +150,7 @@ func (w *lossWatch) forgetFound(ctx context.Context, hurt map[string]hurtPin) {
 	for _, h := range hurt {
 		sought[h.id] = true
 	}
-	if short, err := (Keeper{w.site}).Find(ctx, slices.Collect(maps.Keys(sought))); err == nil {
+	if short, err := (Remote{w.site}).Find(ctx, slices.Collect(maps.Keys(sought))); err == nil {
 		maps.DeleteFunc(hurt, func(_ string, h hurtPin) bool {
 			return !slices.Contains(short.Lost, h.id) && !slices.Contains(short.Unreadable, h.id)
 		})

@@ -53,7 +53,7 @@ func hydratedOn(ids []block.ID, stores ...*node) bool {
 func (r *rig) keepOnce(move Move, ids []block.ID) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	_, err := Keeper{r.worker}.Keep(ctx, move, ids, func(error) { cancel() })
+	_, err := Remote{r.worker}.Keep(ctx, move, ids, func(error) { cancel() })
 	return err
 }
 
@@ -263,7 +263,7 @@ func TestAFirstCopyPassesOverWhatOnlyADownStoreMayHave(t *testing.T) {
 	r.nodes[2].kill()
 	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
 	defer cancel()
-	short, err := Keeper{r.worker}.Keep(ctx, move, append(ids, gone...), func(error) {})
+	short, err := Remote{r.worker}.Keep(ctx, move, append(ids, gone...), func(error) {})
 	require.NoError(t, err)
 	require.Equal(t, Shortfall{Unreadable: gone}, short)
 	require.Len(t, append(r.nodes[0].labelled(), r.nodes[1].labelled()...), len(ids))
@@ -290,8 +290,8 @@ func TestAFirstCopyDoesNotWaitForASilentStore(t *testing.T) {
 	k.wanted = 1
 	ctx, cancel := context.WithTimeout(r.ctx, keepTimeout*9/10) // Only a call that waits for the store meets this.
 	defer cancel()
-	Keeper{r.worker}.Release(ctx)
-	require.Positive(t, Keeper{r.worker}.Capacity(ctx))
+	Remote{r.worker}.Release(ctx)
+	require.Positive(t, Remote{r.worker}.Capacity(ctx))
 	require.NoError(t, ctx.Err())
 	_, took, err := k.call(ctx, target{store: k.ring.Order(ids[0])[0]}, ids, false)
 	require.NoError(t, err)

@@ -143,18 +143,18 @@ func (s *commons) uncovered(ids []block.ID) []block.ID {
 
 // Mark hydrates the blocks at an account's cost, and marks them on as many stores as the site has copies, or as answer.
 // With hydratedOnly it fetches nothing, marks what those stores have, and returns what none has as lost.
-func (k Keeper) Mark(ctx context.Context, account string, ids []block.ID, hydratedOnly bool) (Shortfall, error) {
-	current, err := k.Site.Current(ctx)
+func (rs Remote) Mark(ctx context.Context, account string, ids []block.ID, hydratedOnly bool) (Shortfall, error) {
+	current, err := rs.Site.Current(ctx)
 	if err != nil {
 		return Shortfall{}, err
 	}
-	p := newPlacer(k.Site, current, nil)
+	p := newPlacer(rs.Site, current, nil)
 	p.marking, p.hydratedOnly, p.wanted = account, hydratedOnly, int(max(current.Copies, 1))
 	placed, err := p.keep(ctx, ids, false)
 	return Shortfall{Lost: placed.gone, Unreadable: placed.failed, Astray: placed.astray}, err
 }
 
 // MarkState asks one store.
-func (k Keeper) MarkState(ctx context.Context, address string) (*pb.MarkState, error) {
-	return k.Site.Marks(address).State(ctx, &pb.Empty{})
+func (rs Remote) MarkState(ctx context.Context, address string) (*pb.MarkState, error) {
+	return rs.Site.Marks(address).State(ctx, &pb.Empty{})
 }

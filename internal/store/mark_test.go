@@ -14,7 +14,7 @@ import (
 // mark repeats itself, as the leader does, if a store was passed over.
 func (r *rig) mark(ids []block.ID, astray bool) {
 	r.eventually("the blocks are marked", func() bool {
-		short, err := Keeper{r.worker}.Mark(r.ctx, "7:(keep)", ids, false)
+		short, err := Remote{r.worker}.Mark(r.ctx, "7:(keep)", ids, false)
 		return err == nil && short.Astray == astray
 	})
 }
@@ -33,7 +33,7 @@ func TestBothCopiesAreMarkedAndStayWhileNobodyAnswersForTheRules(t *testing.T) {
 	r, ids := newRig(t, 2, 2), files(40, 1000)
 	assert.False(t, r.read("job", ids[:10]).Marked)
 	r.eventually("a first pass to say what is cold", func() bool {
-		short, err := Keeper{r.worker}.Mark(r.ctx, "7:(keep)", ids[5:15], true)
+		short, err := Remote{r.worker}.Mark(r.ctx, "7:(keep)", ids[5:15], true)
 		return err == nil && len(short.Lost) == 5 && !slices.ContainsFunc(short.Lost, func(id block.ID) bool { return !slices.Contains(ids[10:15], id) })
 	})
 	r.mark(ids[:20], false)

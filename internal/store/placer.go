@@ -25,7 +25,7 @@ type placer struct {
 	site         *site.Site
 	pins         []string
 	marking      string // unless empty, the account for which the blocks are only marked
-	hydratedOnly bool   // see Keeper.Mark
+	hydratedOnly bool   // see Remote.Mark
 	wanted       int    // copies
 	repair       bool   // see pb.KeepRequest
 	self         string // the store that repairs
@@ -42,7 +42,7 @@ type placer struct {
 }
 
 func newPlacer(s *site.Site, current *pb.Site, pins []string) *placer {
-	stores, wanted := current.Staying(), keptCopies
+	stores, wanted := current.Staying(), evacuatedCopies
 	if slices.Contains(pins, disk.FirstCopyLine) {
 		wanted = 1
 	}
@@ -89,11 +89,11 @@ func (p *placing) untried(store int) bool { return !slices.Contains(p.tried, sto
 // A repair takes a second copy on the first one's machine until there is a better place,
 // since that still outlasts a disk.
 func (k *placer) next(id block.ID, p *placing) []int {
-	var holders [keptCopies]int
+	var holders [evacuatedCopies]int
 	if len(p.took) == 0 {
 		holders = k.ring.Holders(id, p.untried)
 	} else {
-		holders = [keptCopies]int{p.took[0], k.ring.Second(id, p.took[0], p.untried)}
+		holders = [evacuatedCopies]int{p.took[0], k.ring.Second(id, p.took[0], p.untried)}
 	}
 	wanted := holders[:k.copies()]
 	if next := wanted[len(p.took)]; k.marking != "" && next >= 0 { // The owner gives the second store its copy.
@@ -184,7 +184,7 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 				}
 				if !took && err == nil && k.repair {
 					// A store without room refuses a whole call. What it keeps already must count, or nobody could give up a third copy.
-					if some := k.keptBy(ctx, to.store, share); len(some) > 0 && len(some) < len(share) {
+					if some := k.labelledBy(ctx, to.store, share); len(some) > 0 && len(some) < len(share) {
 						share = some
 						short, took, err = k.call(ctx, target{to.store, true}, share, trusting)
 					}
@@ -237,8 +237,8 @@ func (k *placer) keepBatch(ctx context.Context, ids []block.ID, trusting bool, p
 	return shortage
 }
 
-// keptBy returns those of the blocks that a store says it has labelled.
-func (k *placer) keptBy(ctx context.Context, store int, ids []block.ID) []block.ID {
+// labelledBy returns those of the blocks that a store says it has labelled.
+func (k *placer) labelledBy(ctx context.Context, store int, ids []block.ID) []block.ID {
 	if k.passesOver(store) {
 		return nil
 	}

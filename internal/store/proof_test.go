@@ -181,7 +181,7 @@ func TestNothingIsGoneWhileAStoreThatMayHaveItIsDown(t *testing.T) {
 	replaced.awaitProblem("their reads wait")
 	r.eventually("it to count as lost", func() bool {
 		_, oldest := replaced.flights.waits()
-		return oldest > 5*r.timing.keptLost || len(gone) > 0
+		return oldest > 5*r.timing.evacuatedLost || len(gone) > 0
 	})
 	down.start()
 	assert.Equal(t, never, <-gone)
@@ -214,7 +214,7 @@ func TestAWipedStoreOnARestoredSiteTakesNothingForGoneAndNoCopyForEnough(t *test
 
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	_, err := Keeper{r.worker}.Keep(ctx, Move{Pins: only(pin)}, files(1, 100), func(error) { cancel() })
+	_, err := Remote{r.worker}.Keep(ctx, Move{Pins: only(pin)}, files(1, 100), func(error) { cancel() })
 	require.ErrorIs(t, err, errTooFew)
 	assert.NoFileExists(t, filepath.Join(n.cfg.Node.Dir, knownFile), "a restart would take that for a whole list")
 }
@@ -249,7 +249,7 @@ func TestThirdCopiesLoseTheirLabels(t *testing.T) {
 func TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1)
-	keeper, id, other, ids := Keeper{r.worker}, r.pin(), r.pin(), files(20, 1000)
+	remote, id, other, ids := Remote{r.worker}, r.pin(), r.pin(), files(20, 1000)
 	begin := func(head uint64) []*pb.Pin {
 		r.eventually("a new head", func() bool {
 			old, next := tree.Snapshot{Number: head - 1, UUID: uuid.UUID{byte(head - 1)}}, tree.Snapshot{Number: head, UUID: uuid.UUID{byte(head)}}
@@ -260,7 +260,7 @@ func TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo(t *testing.
 		return moving
 	}
 	keep := func(moving []*pb.Pin, ids []block.ID, pins ...string) {
-		_, err := keeper.keep(r.ctx, append(pins, disk.MoveLine(moving[0].Move)), false, ids, func(error) {})
+		_, err := remote.keep(r.ctx, append(pins, disk.MoveLine(moving[0].Move)), false, ids, func(error) {})
 		require.NoError(t, err)
 	}
 	done := begin(2)
@@ -271,7 +271,7 @@ func TestAnAbandonedMoveFreesOnlyItsOwnLabelsOnStoresThatMissedItToo(t *testing.
 	keep(interrupted, ids, id)
 	r.nodes[0].kill()
 	require.NoError(t, r.control.AbandonMove(r.ctx, begin(4)))
-	keeper.Release(r.ctx)
+	remote.Release(r.ctx)
 	r.nodes[0].start()
 	r.eventually("its labels to go, but for those that another pin shares", func() bool { return r.labels() == 2*8 })
 }
@@ -281,7 +281,7 @@ func TestKeepPassesOverWhatTheSourceCannotRead(t *testing.T) {
 	r := newRig(t, 2, 1)
 	ids := files(20, 1000)
 	r.doom(ids[:1], driver.ErrUnreadable)
-	short, err := Keeper{r.worker}.Keep(r.ctx, Move{Pins: only(r.pin())}, ids, func(error) {})
+	short, err := Remote{r.worker}.Keep(r.ctx, Move{Pins: only(r.pin())}, ids, func(error) {})
 	require.NoError(t, err)
 	assert.Equal(t, Shortfall{Unreadable: ids[:1]}, short)
 	assert.Equal(t, 2*19, r.labels())
@@ -293,7 +293,7 @@ func TestLabelsCountTowardsTheShare(t *testing.T) {
 	ids, pin := files(1000, 1), r.pin()
 	var err error
 	for i := 0; err == nil && i < 200; i++ {
-		_, err = Keeper{r.worker}.Keep(r.ctx, Move{Number: int64(i), Pins: only(pin)}, ids, func(error) {})
+		_, err = Remote{r.worker}.Keep(r.ctx, Move{Number: int64(i), Pins: only(pin)}, ids, func(error) {})
 	}
 	require.ErrorIs(t, err, ErrUserShare)
 	r.read("job", files(4, 1<<20))
@@ -321,7 +321,7 @@ func TestAKeptMapAnswersForTheHolesOfItsFile(t *testing.T) {
 	data.Stub.Size = 2 << 40
 	unmapped := block.ID{Stub: data.Stub, Index: 1 << 22}
 	r.evacuate([]block.ID{data, data.Map()}, r.pin())
-	bitmap, err := Keeper{r.worker}.Map(r.ctx, data.Map())
+	bitmap, err := Remote{r.worker}.Map(r.ctx, data.Map())
 	require.NoError(t, err)
 	assert.Equal(t, []bool{true, false}, []bool{bitmap.Has(0), bitmap.Has(1)})
 

@@ -188,7 +188,7 @@ func (a *auditor) recheckBlocks(ctx context.Context) {
 		case errors.Is(err, errUnchecked): // The next pass reads more than those blocks, and a bad sector may last.
 			rest = min(max(2*rest, time.Since(began)), a.timing.scrub)
 		default:
-			rest = min(2*rest, a.timing.keptLost)
+			rest = min(2*rest, a.timing.evacuatedLost)
 		}
 	}
 }

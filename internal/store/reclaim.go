@@ -57,7 +57,7 @@ type sweep struct {
 type reclaimer struct {
 	*commons
 	suspects suspects
-	released chan struct{} // says that some blocks are no longer kept
+	released chan struct{} // says that some blocks are no longer labelled
 }
 
 // reclaim drops the contents that no live snapshot has, and that no live file could reuse.

@@ -37,17 +37,17 @@ const regroupCalls = 4
 
 // regroup waits until all stores that are up place by groups, since the others would copy the blocks back.
 func (rep *repair) regroup(ctx context.Context) {
-	var moved, keptHome atomic.Int64
-	send := func(ids []block.ID, kept bool) ([]block.ID, error) {
-		sent, err := rep.sendHome(ctx, ids, kept)
-		if kept {
-			keptHome.Add(int64(len(sent)))
+	var moved, evacuatedHome atomic.Int64
+	send := func(ids []block.ID, evacuated bool) ([]block.ID, error) {
+		sent, err := rep.sendHome(ctx, ids, evacuated)
+		if evacuated {
+			evacuatedHome.Add(int64(len(sent)))
 		} else {
 			moved.Add(int64(len(sent)))
 		}
 		return sent, err
 	}
-	var counted int64 // of keptHome, by a step that failed and is repeated
+	var counted int64 // of evacuatedHome, by a step that failed and is repeated
 	upgraded := !rep.disk.Grouped()
 	for rest := rep.timing.tick; monitor.Sleep(ctx, rest); {
 		if r := rep.roster.Load(); !rep.mayRegroup(r) {
@@ -60,9 +60,9 @@ func (rep *repair) regroup(ctx context.Context) {
 		}
 		began := time.Now()
 		err := rep.disk.Regroup(send)
-		some, home := moved.Swap(0) > 0, keptHome.Swap(0)
+		some, home := moved.Swap(0) > 0, evacuatedHome.Swap(0)
 		if home > 0 && home != counted {
-			rep.evacuation.keptMoves.Add(1)
+			rep.evacuation.regroupMoves.Add(1)
 			some = true
 		}
 		if counted = home; err == nil {
@@ -71,7 +71,7 @@ func (rep *repair) regroup(ctx context.Context) {
 		if some || err == nil {
 			rest = 0
 		} else { // Others make room as they move their own.
-			rest = min(max(2*rest, rep.timing.tick/8), max(rep.timing.keptLost, 10*time.Since(began)))
+			rest = min(max(2*rest, rep.timing.tick/8), max(rep.timing.evacuatedLost, 10*time.Since(began)))
 		}
 		if rep.regroupWaits.Store(rest > 4*rep.timing.tick); rep.disk.Grouped() {
 			slog.Info("the blocks that an earlier release stored here are now on their stores")
@@ -88,12 +88,12 @@ func (rep *repair) regroup(ctx context.Context) {
 }
 
 func (rep *repair) mayRegroup(r *roster) bool {
-	return !rep.disk.Grouped() && r.known() && !r.retiring && rep.listed() && len(r.unlisted) == 0 && r.allGroup()
+	return !rep.disk.Grouped() && r.known() && !r.retiring && rep.listed() && len(r.unlisted) == 0 && r.allHeard()
 }
 
-// allGroup reports whether every store that is up has said that it places by groups.
-func (r *roster) allGroup() bool {
-	return !slices.ContainsFunc(r.others(), func(p *peer) bool { return !p.groups.Load() && !p.lost(0) })
+// allHeard reports whether every store that is up has sent a heartbeat.
+func (r *roster) allHeard() bool {
+	return !slices.ContainsFunc(r.others(), func(p *peer) bool { return !p.isHeard() && !p.lost(0) })
 }
 
 // regrouping reports whether some store may have blocks where release c593eaaa put them.
@@ -110,17 +110,17 @@ func (rep *repair) regrouping(l *layout) bool {
 //
 // Full stores have room only for as many copies as they had. So a hydrated block that neither holder has
 // needs to reach only one. Its other former store, if it had two, picks the other. If not, repair makes the copy once all have moved.
-func (rep *repair) sendHome(ctx context.Context, ids []block.ID, kept bool) (home []block.ID, _ error) {
+func (rep *repair) sendHome(ctx context.Context, ids []block.ID, evacuated bool) (home []block.ID, _ error) {
 	r := rep.roster.Load()
 	l, due := r.layout(rep.timing.copiesLost), map[block.ID][]*peer{}
 	for _, id := range ids {
-		if peers := l.destinations(id, kept); peers != nil {
+		if peers := l.destinations(id, evacuated); peers != nil {
 			home, due[id] = append(home, id), peers
 		}
 	}
 	lacking, unasked := eachShare(home, due, func(p *peer, ids []block.ID) ([]block.ID, error) { return p.lacks(ctx, ids, true) })
 	for id, peers := range due {
-		if !kept && len(lacking[id]) == 2 {
+		if !evacuated && len(lacking[id]) == 2 {
 			due[id], lacking[id] = peers[:1], peers[:1]
 		}
 	}
@@ -136,11 +136,11 @@ func (rep *repair) sendHome(ctx context.Context, ids []block.ID, kept bool) (hom
 }
 
 // destinations returns a block's holders, or nil if it belongs here. The owner comes first at the store that was its owner.
-func (l *layout) destinations(id block.ID, kept bool) (peers []*peer) {
+func (l *layout) destinations(id block.ID, evacuated bool) (peers []*peer) {
 	takes := func(i int) bool { return l.takes[i] }
 	holders := l.ring.Holders(id, takes)
 	wanted := holders[:]
-	if !kept && l.site.GetCopies() < 2 {
+	if !evacuated && l.site.GetCopies() < 2 {
 		wanted = holders[:1]
 	}
 	for _, i := range wanted {
@@ -190,7 +190,7 @@ func (r *roster) formerHolders(id block.ID) (peers []*peer) {
 	if !slices.ContainsFunc(r.members, member.ungrouped) {
 		return nil
 	}
-	for range keptCopies {
+	for range evacuatedCopies {
 		if i := r.ring.Ungrouped().Best(id, func(i int) bool { return r.members[i].ungrouped() && !slices.Contains(peers, r.members[i].peer) }); i >= 0 {
 			peers = append(peers, r.members[i].peer)
 		}
@@ -227,7 +227,7 @@ func (l *layout) splitMoved(ctx context.Context, ids []block.ID) (moved, others 
 		}
 	}
 	for _, id := range ids {
-		if copies[id] == keptCopies {
+		if copies[id] == evacuatedCopies {
 			moved = append(moved, id)
 		} else {
 			others = append(others, id)
@@ -238,14 +238,14 @@ func (l *layout) splitMoved(ctx context.Context, ids []block.ID) (moved, others 
 
 // dropMoved gives the move the room of blocks that have just been proved on two other stores. Those with any label left stay.
 func (rep *repair) dropMoved(ids []block.ID) {
-	if rep.evacuation.keptMoves.Load() > 0 || !rep.disk.Grouped() {
+	if rep.evacuation.regroupMoves.Load() > 0 || !rep.disk.Grouped() {
 		rep.disk.Remove(ids)
 	}
 }
 
-// notKeptAsBefore leaves out the blocks that are still labelled on both of the stores that had them
+// notLabelledAsBefore leaves out the blocks that are still labelled on both of the stores that had them
 // in release c593eaaa, if those are as far apart as can be.
-func (rep *repair) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Claim, ids []block.ID) []block.ID {
+func (rep *repair) notLabelledAsBefore(ctx context.Context, l *layout, claim disk.Claim, ids []block.ID) []block.ID {
 	shares, lacking := map[*peer][]block.ID{}, map[block.ID]bool{}
 	for _, id := range ids {
 		holders := l.ring.Ungrouped().Holders(id, func(i int) bool { return l.takes[i] })
@@ -261,11 +261,11 @@ func (rep *repair) notKeptAsBefore(ctx context.Context, l *layout, claim disk.Cl
 			share = rep.disk.Unlabelled(claim, share)
 		}
 		// One that is only restarting is waited for. Full stores would evict for the copies that replace it.
-		for began := time.Now(); p != nil && time.Since(began) < rep.timing.keptLost; {
+		for began := time.Now(); p != nil && time.Since(began) < rep.timing.evacuatedLost; {
 			if unlabelled, err := p.unlabelled(ctx, claim, share); err == nil {
 				share = unlabelled
 				break
-			} else if p.lost(rep.timing.keptLost) || !monitor.Sleep(ctx, rep.timing.tick) {
+			} else if p.lost(rep.timing.evacuatedLost) || !monitor.Sleep(ctx, rep.timing.tick) {
 				break
 			}
 		}

@@ -42,7 +42,7 @@ func (r *rig) upgrade(hydrated, kept []block.ID, spare int64) {
 func (r *rig) leaveAsBefore(hydrated, kept []block.ID, copies int, spare int64) {
 	claim, err := disk.NewClaim([]string{r.pin()})
 	require.NoError(r, err)
-	all, labelled := r.formerShares(hydrated, copies), r.formerShares(kept, keptCopies)
+	all, labelled := r.formerShares(hydrated, copies), r.formerShares(kept, evacuatedCopies)
 	for _, n := range r.nodes {
 		n.kill()
 	}
@@ -60,7 +60,7 @@ func (r *rig) leaveAsBefore(hydrated, kept []block.ID, copies int, spare int64) 
 }
 
 // patient stores don't take one that is starting for lost.
-func patient(r *rig) { r.timing.keptLost, r.timing.copiesLost, r.cache = hang, hang, 1 }
+func patient(r *rig) { r.timing.evacuatedLost, r.timing.copiesLost, r.cache = hang, hang, 1 }
 
 func TestAnUpgradeMovesEveryBlockToItsGroupsStores(t *testing.T) {
 	t.Parallel()
@@ -160,10 +160,10 @@ func TestNoEvacuatedBlockIsReplacedForAStoreThatAwaitsItsUpgrade(t *testing.T) {
 	}
 	r.eventually("the late store to count as lost", func() bool {
 		return !slices.ContainsFunc(r.live(), func(n *node) bool {
-			return !slices.ContainsFunc(n.roster.Load().others(), func(p *peer) bool { return p.name == late.name && p.lost(5*r.timing.keptLost) })
+			return !slices.ContainsFunc(n.roster.Load().others(), func(p *peer) bool { return p.name == late.name && p.lost(5*r.timing.evacuatedLost) })
 		})
 	})
-	assert.Equal(t, 2*len(kept)-len(r.formerShares(kept, keptCopies)[late]), r.labels())
+	assert.Equal(t, 2*len(kept)-len(r.formerShares(kept, evacuatedCopies)[late]), r.labels())
 }
 
 func (r *rig) frames() (count int) {

@@ -28,7 +28,7 @@ type repair struct {
 	placed       atomic.Pointer[string] // the placement that repairCopies has acted on
 	offeredAt    atomic.Int64           // the count of surprises that it has acted on
 	regroupWaits atomic.Bool            // for room, or for a store
-	heldUp       atomic.Bool            // the last try to retire failed in handOverKept
+	heldUp       atomic.Bool            // the last try to retire failed in handOverEvacuated
 }
 
 // repairCopies gives the stores that should have this one's blocks those that they lack, once for
@@ -98,7 +98,7 @@ func (r *roster) behind(lostAfter time.Duration) (peers []*peer) {
 
 // repairing reports whether some block that readers may have had lacks a copy that is due.
 func (rep *repair) repairing(r *roster) bool {
-	return rep.exposed.Load() > 0 || rep.owesPass(r) || rep.evacuation.owesKept(r) || rep.disk.Stats().Indexing || rep.mayRegroup(r) && !rep.regroupWaits.Load()
+	return rep.exposed.Load() > 0 || rep.owesPass(r) || rep.evacuation.owesRepair(r) || rep.disk.Stats().Indexing || rep.mayRegroup(r) && !rep.regroupWaits.Load()
 }
 
 // owesPass reports whether copies are due in a pass that is yet to start or end. Work goes
@@ -148,7 +148,7 @@ func (rep *repair) offerAll(ctx context.Context, l *layout) (failures error) {
 }
 
 func (rep *repair) offerGroups(ctx context.Context, p *peer, groups []place.Group) error {
-	if len(groups) == 0 || !p.groups.Load() { // One of an earlier release has its turn once it is upgraded.
+	if len(groups) == 0 || !p.isHeard() {
 		return nil
 	}
 	if rep.staying.Err() == nil {

@@ -56,14 +56,14 @@ var counters = [countKinds]prometheus.Counter{
 }
 
 var (
-	capacityGauge    = gauge("capacity_bytes", "The configured capacity.")
-	usedGauge        = gauge("used_bytes", "Disk space in use.")
-	keptGauge        = gauge("kept_bytes", "Frames kept for evacuated pins.")
-	keptLimitGauge   = gauge("kept_limit_bytes", "The most that may be kept for evacuated pins.")
-	fetchesGauge     = gauge("fetches", "Blocks on their way to this store.")
-	oldestWaitGauge  = gauge("oldest_wait_seconds", "The age of the oldest fetch that a reader is blocked on.")
-	failedDisksGauge = gauge("failed_disks", "Those of node.store.dirs that are out of use.")
-	problemsGauge    = gauge("problems", "Things that an operator should mend.")
+	capacityGauge       = gauge("capacity_bytes", "The configured capacity.")
+	usedGauge           = gauge("used_bytes", "Disk space in use.")
+	evacuatedGauge      = gauge("kept_bytes", "Frames kept for evacuated pins.")
+	evacuatedLimitGauge = gauge("kept_limit_bytes", "The most that may be kept for evacuated pins.")
+	fetchesGauge        = gauge("fetches", "Blocks on their way to this store.")
+	oldestWaitGauge     = gauge("oldest_wait_seconds", "The age of the oldest fetch that a reader is blocked on.")
+	failedDisksGauge    = gauge("failed_disks", "Those of node.store.dirs that are out of use.")
+	problemsGauge       = gauge("problems", "Things that an operator should mend.")
 )
 
 func counter(name, help string) prometheus.Counter {
@@ -95,7 +95,7 @@ func (s *Store) Report() *pb.StoreReport {
 		Retiring: r.retiring, Repairing: s.repair.repairing(r),
 	}
 	keeps := s.disk.HasClaims()
-	report.KeptUnchecked, report.Problems = keeps && s.evacuation.keptUnchecked(r), s.id.Problems()
+	report.KeptUnchecked, report.Problems = keeps && s.evacuation.isUnchecked(r), s.id.Problems()
 	s.recheck.report(report)
 	problem := func(remedy, format string, args ...any) {
 		report.Problems = append(report.Problems, &pb.Problem{What: fmt.Sprintf("store %q ", s.name) + fmt.Sprintf(format, args...), Remedy: remedy})
@@ -106,7 +106,7 @@ func (s *Store) Report() *pb.StoreReport {
 			"remembers store %q, which hasn't enrolled since the catalog nodes lost their list, and may have evacuated data", p.name)
 	}
 	s.reportDisks(report, problem)
-	if t := s.twin.Load(); t != nil && time.Since(t.heard) < s.timing.keptLost {
+	if t := s.twin.Load(); t != nil && time.Since(t.heard) < s.timing.evacuatedLost {
 		problem("stop one of them, or give it another node.name", "has the same name as the store at %q, which is left out", t.address)
 	}
 	if keeps && len(r.members) == 1 && lacksSecondStore(r.site) {
@@ -146,8 +146,8 @@ func (s *Store) publishMetrics(ctx context.Context) {
 		}
 		capacityGauge.Set(float64(r.CapacityBytes))
 		usedGauge.Set(float64(r.UsedBytes))
-		keptGauge.Set(float64(r.KeptBytes))
-		keptLimitGauge.Set(float64(r.KeptLimitBytes))
+		evacuatedGauge.Set(float64(r.KeptBytes))
+		evacuatedLimitGauge.Set(float64(r.KeptLimitBytes))
 		fetchesGauge.Set(float64(r.Fetches))
 		oldestWaitGauge.Set(float64(r.OldestWaitMillis) / 1000)
 		failedDisksGauge.Set(float64(len(slices.DeleteFunc(r.Disks, func(d *pb.DiskReport) bool { return d.State != diskFailed }))))

@@ -45,7 +45,7 @@ func (rep *repair) noteRetiring(ctx context.Context, failure error) {
 func (rep *repair) leaveSite(ctx context.Context, r *roster) error {
 	// Keep has been refused here since before now, so this sees every label that can be read.
 	before, labelsUnread := rep.disk.Stats(), rep.disk.LabelsUnread()
-	if err := rep.handOverKept(ctx, r); err != nil {
+	if err := rep.handOverEvacuated(ctx, r); err != nil {
 		rep.heldUp.Store(true)
 		return err
 	}
@@ -79,7 +79,7 @@ func (rep *repair) leaveSite(ctx context.Context, r *roster) error {
 	return err
 }
 
-func (rep *repair) handOverKept(ctx context.Context, r *roster) error {
+func (rep *repair) handOverEvacuated(ctx context.Context, r *roster) error {
 	if !slices.ContainsFunc(r.members, member.active) {
 		return errors.New("no other store is up")
 	}
@@ -88,7 +88,7 @@ func (rep *repair) handOverKept(ctx context.Context, r *roster) error {
 		return ErrOneStore
 	}
 	for claim := range claims {
-		if _, err := rep.evacuation.keepAgain(ctx, r.layout(rep.timing.keptLost), claim, checkedClaim{}, false); err != nil {
+		if _, err := rep.evacuation.keepAgain(ctx, r.layout(rep.timing.evacuatedLost), claim, checkedClaim{}, false); err != nil {
 			return err
 		}
 	}
@@ -130,7 +130,7 @@ func (rep *repair) handOver(ctx context.Context, r *roster, ids []block.ID, full
 // replaceUnread has the heirs fetch what this store can't read, so that a bad sector needn't hold up its retirement.
 func (rep *repair) replaceUnread(ctx context.Context, r *roster, ids []block.ID) error {
 	if rep.link.Answers(ctx) {
-		_, _ = Keeper{rep.site}.Find(ctx, ids)
+		_, _ = Remote{rep.site}.Find(ctx, ids)
 	}
 	lacking, err := r.onNone(ctx, ids)
 	if len(lacking) > 0 {

@@ -189,7 +189,7 @@ func TestAPauseDuringACopyEarnsNoLongRest(t *testing.T) {
 
 func TestNewEvacuationsLeaveAHandOverTheRoomThatIsFreed(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, func(r *rig) { r.timing.keptLost = time.Hour }) // Only the hand-over copies again.
+	r := newRig(t, 2, 1, func(r *rig) { r.timing.evacuatedLost = time.Hour }) // Only the hand-over copies again.
 	r.capacity = 8 << 20
 	n, other, heir := r.nodes[0], r.nodes[1], r.plan()
 	heir.start()

@@ -46,7 +46,7 @@ const (
 )
 
 var testTiming = timing{
-	tick: 25 * time.Millisecond, keptLost: 200 * time.Millisecond, copiesLost: 200 * time.Millisecond,
+	tick: 25 * time.Millisecond, evacuatedLost: 200 * time.Millisecond, copiesLost: 200 * time.Millisecond,
 	release: 25 * time.Millisecond, reclaim: 250 * time.Millisecond, scrub: time.Hour, linkLost: time.Hour, copyLate: usualTiming.copyLate,
 	searchRest: 3 * time.Millisecond, reuseLate: usualTiming.reuseLate, restAfter: usualTiming.restAfter, linger: usualLinger,
 }
@@ -356,7 +356,7 @@ func (n *node) unsettled(revision int64) error {
 		return fmt.Errorf("it has yet to know the site: %v", roster.site)
 	}
 	if n.uncopied.Load() > 0 || n.Report().Repairing {
-		return fmt.Errorf("it owes %d fresh copies, a pass (%t), kept ones (%t): %v", n.uncopied.Load(), n.repair.owesPass(roster), n.evacuation.owesKept(roster), n.Report())
+		return fmt.Errorf("it owes %d fresh copies, a pass (%t), kept ones (%t): %v", n.uncopied.Load(), n.repair.owesPass(roster), n.evacuation.owesRepair(roster), n.Report())
 	}
 	for _, o := range n.r.nodes {
 		for _, p := range roster.others() {

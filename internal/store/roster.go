@@ -55,10 +55,10 @@ type peer struct {
 	owed    atomic.Bool   // a second copy has failed to reach it since
 	slow    atomic.Bool   // the last fresh block's copy was late
 
-	unlinked          atomic.Bool               // it can't reach the source
-	failing           atomic.Bool               // it lists blocks that it may not be able to read
-	groups, regrouped atomic.Bool               // see pb.StoreHeartbeat
-	directFailed      atomic.Pointer[time.Time] // see directRest
+	unlinked     atomic.Bool               // it can't reach the source
+	failing      atomic.Bool               // it lists blocks that it may not be able to read
+	regrouped    atomic.Bool               // see pb.StoreHeartbeat
+	directFailed atomic.Pointer[time.Time] // see directRest
 	// displaced is since when another store has answered at its address.
 	displaced atomic.Pointer[time.Time]
 

@@ -26,7 +26,7 @@ func TestASecondCopySaysAtOnceThatItWaitsForASilentStore(t *testing.T) {
 	ctx, cancel := context.WithTimeout(r.ctx, keepTimeout*9/10) // Only a call that waits for the store meets this.
 	defer cancel()
 	var why error
-	_, err = Keeper{r.worker}.Keep(ctx, Move{Pins: only(pins[0])}, ids, func(err error) { why = err; cancel() })
+	_, err = Remote{r.worker}.Keep(ctx, Move{Pins: only(pins[0])}, ids, func(err error) { why = err; cancel() })
 	require.Error(t, err, "one copy is too few")
 	require.ErrorIs(t, why, errTooFew)
 }

@@ -13,10 +13,10 @@ import (
 // Evacuation keeps a very sparse file's maps in place of the blocks in its holes.
 
 // Map returns the contents of a map, or nil if it can't be had.
-func (k Keeper) Map(ctx context.Context, id block.ID) (bitmap block.Bitmap, err error) {
+func (rs Remote) Map(ctx context.Context, id block.ID) (bitmap block.Bitmap, err error) {
 	var frame block.Frame
 	ask := site.Ask{Class: pb.Class_CLASS_BACKGROUND, Job: pb.StoresAccount}
-	if _, err := k.Site.Read(ctx, ask, []block.ID{id}, func(f block.Frame) { frame = append(frame, f...) }); err != nil || frame == nil {
+	if _, err := rs.Site.Read(ctx, ask, []block.ID{id}, func(f block.Frame) { frame = append(frame, f...) }); err != nil || frame == nil {
 		return nil, err
 	}
 	return frame.Contents(nil)

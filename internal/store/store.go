@@ -35,27 +35,27 @@ import (
 // timing holds the intervals of background work, which tests shorten.
 type timing struct {
 	tick time.Duration // of heartbeats, and of looking for work
-	// A store that is silent for this long is lost, and its kept blocks or its
+	// A store that is silent for this long is lost, and its evacuated blocks or its
 	// second copies are made again. Copies wait out a reboot.
-	keptLost, copiesLost time.Duration
-	copyLate             time.Duration // after which a fresh block's readers go on without its second copy
-	reuseLate            time.Duration // after which a fetch that a reader is blocked on goes on without another version's block, or a copy's
-	linkLost             time.Duration // after which others fetch for a store that doesn't reach the source
-	searchRest           time.Duration // after each call of a search, before one that is only due again
-	release              time.Duration // between looks at the pins
-	reclaim              time.Duration // between searches for dead contents
-	scrub                time.Duration // between checks of all kept frames
+	evacuatedLost, copiesLost time.Duration
+	copyLate                  time.Duration // after which a fresh block's readers go on without its second copy
+	reuseLate                 time.Duration // after which a fetch that a reader is blocked on goes on without another version's block, or a copy's
+	linkLost                  time.Duration // after which others fetch for a store that doesn't reach the source
+	searchRest                time.Duration // after each call of a search, before one that is only due again
+	release                   time.Duration // between looks at the pins
+	reclaim                   time.Duration // between searches for dead contents
+	scrub                     time.Duration // between checks of all evacuated frames
 	// restAfter gives the rest that follows a pass to restore second copies.
 	restAfter func(pass time.Duration) time.Duration
 	// linger gives how long prefetch waits for a fuller batch.
 	linger func(flights, stores int) time.Duration
 }
 
-// scrubAllEvery is how many checks of the kept frames there are to one of all frames.
+// scrubAllEvery is how many checks of the evacuated frames there are to one of all frames.
 const scrubAllEvery = 14
 
 var usualTiming = timing{
-	tick: 500 * time.Millisecond, keptLost: 10 * time.Second, copiesLost: 5 * time.Minute,
+	tick: 500 * time.Millisecond, evacuatedLost: 10 * time.Second, copiesLost: 5 * time.Minute,
 	copyLate: 500 * time.Millisecond, reuseLate: 2 * time.Second, linkLost: 5 * time.Second,
 	searchRest: time.Second / 16, release: 5 * time.Second, reclaim: time.Minute, scrub: 24 * time.Hour,
 	restAfter: func(pass time.Duration) time.Duration { return min(pass, time.Minute) },
@@ -180,7 +180,7 @@ func (s *Store) assemble() {
 	s.evacuation = &evacuation{commons: s.commons, hydrator: s, repair: s.repair, auditor: s.auditor, reclaimer: s.reclaimer}
 	s.repair.evacuation = s.evacuation
 	s.repair.placed.Store(new(""))
-	s.evacuation.keptChecked.Store(new(""))
+	s.evacuation.checkedState.Store(new(""))
 	s.evacuation.scrubbed.Store(-1)
 }
 

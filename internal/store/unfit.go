@@ -46,7 +46,7 @@ func (s *Store) stuck() bool {
 }
 
 // fetches reports whether the store is up, and has said that it reaches the source.
-func (p *peer) fetches() bool { return !p.lost(0) && p.run.Load() != 0 && !p.unlinked.Load() }
+func (p *peer) fetches() bool { return !p.lost(0) && p.isHeard() && !p.unlinked.Load() }
 
 // watchLink finds out whether this store reaches the source, before a read has to.
 func (s *Store) watchLink(ctx context.Context) {

@@ -44,7 +44,7 @@ var (
 	errHeadExpires = errors.New("its second copy waits for a store, and the site may soon delete the newest snapshot")
 )
 
-// Stores is what store.Keeper does.
+// Stores is what store.Remote does.
 type Stores interface {
 	Keep(ctx context.Context, move store.Move, ids []block.ID, waiting func(error)) (store.Shortfall, error)
 	Find(ctx context.Context, ids []block.ID) (store.Shortfall, error)

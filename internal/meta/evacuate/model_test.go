@@ -75,7 +75,7 @@ func TestARestoreFreesNoBlockThatAPinWasPromised(t *testing.T) {
 				m.pruned[j.Hold], m.held[j.Hold] = true, true
 			}
 			m.mu.Unlock()
-			stores := &faultyStores{Stores: store.Keeper{Site: m.site}, fault: func(store.Move) error { return store.ErrNoRoom }}
+			stores := &faultyStores{Stores: store.Remote{Site: m.site}, fault: func(store.Move) error { return store.ErrNoRoom }}
 			(&Evacuator{Catalog: m.catalog, Control: m.control, Stores: stores, Leader: m}).Move(t.Context(), m.pins())
 			copies := m.survivors(m.lastIno)
 			for id := range promised {
@@ -105,7 +105,7 @@ func (m *model) forgetATry() (promised blockSet) {
 	awaitWitnesses()
 	before, image := m.pins(), quorumtest.Image(m, m.catalogNode.cfg.Node.Dir)
 	m.lag.Store(int64(100 * time.Millisecond))
-	(&Evacuator{Catalog: m.catalog, Control: m.control, Stores: store.Keeper{Site: m.site}, Leader: m}).Move(m.Context(), before)
+	(&Evacuator{Catalog: m.catalog, Control: m.control, Stores: store.Remote{Site: m.site}, Leader: m}).Move(m.Context(), before)
 	m.refresh()
 	m.catalogNode.stop()
 	m.catalogNode.cfg.Node.Dir = image
@@ -320,7 +320,7 @@ func (m *model) try(faults ...string) {
 	}
 	ctx, crash := context.WithTimeout(m.Context(), hang)
 	defer crash()
-	stores := &faultyStores{Stores: store.Keeper{Site: m.site}}
+	stores := &faultyStores{Stores: store.Remote{Site: m.site}}
 	stores.calls.Store(int64(m.random.IntN(6)))
 	fault := faults[m.random.IntN(len(faults))]
 	m.Logf("a try of %d pins (hold %d, every %t, whole %t), with the fault: %s", len(pins), hold, every, whole, fault)

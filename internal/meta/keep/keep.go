@@ -45,7 +45,7 @@ type Control interface {
 	PromiseRoom(ctx context.Context, byKey map[string]*pb.Rule) error
 }
 
-// Stores is what store.Keeper does.
+// Stores is what store.Remote does.
 type Stores interface {
 	Mark(ctx context.Context, account string, ids []block.ID, hydratedOnly bool) (store.Shortfall, error)
 	MarkState(ctx context.Context, address string) (*pb.MarkState, error)

@@ -151,7 +151,7 @@ func New(cfg *config.Config, id *wire.Identity, server *wire.Server, c *catalog.
 	}
 	r := newReplica(cfg, id, c)
 	r.register(server)
-	r.files, r.control, r.site, r.stores, r.source = files, node, s, store.Keeper{Site: s}, source
+	r.files, r.control, r.site, r.stores, r.source = files, node, s, store.Remote{Site: s}, source
 	r.finder, r.machines = finder, finder.Machines()
 	node.KnowTrees(r.soundTrees)
 	node.KnowSlow(r.echoes.slow)

@@ -895,8 +895,7 @@ type StoreHeartbeat struct {
 	Unlinked   bool     `protobuf:"varint,6,opt,name=unlinked,proto3" json:"unlinked,omitempty"`              // the caller can't reach the source
 	WholeAt    int64    `protobuf:"varint,7,opt,name=whole_at,json=wholeAt,proto3" json:"whole_at,omitempty"` // a revision of the site that the caller knows to list every store, or 0
 	Address    string   `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`                 // the caller's, if it is calling the store that is listed under its own name
-	Groups     bool     `protobuf:"varint,45,opt,name=groups,proto3" json:"groups,omitempty"`                 // the caller places blocks by groups
-	Regrouped  bool     `protobuf:"varint,46,opt,name=regrouped,proto3" json:"regrouped,omitempty"`           // it has handed on all that it had from before that
+	Regrouped  bool     `protobuf:"varint,46,opt,name=regrouped,proto3" json:"regrouped,omitempty"`           // it has handed on all that it had from before blocks were placed by groups
 	Failing    bool     `protobuf:"varint,80,opt,name=failing,proto3" json:"failing,omitempty"`               // one of its disks gives errors
 	// The pace of its typical disk's writes, or 0 if it has had none just now: the time for 2 MiB, and with the queue.
 	WriteCostNanos int64 `protobuf:"varint,81,opt,name=write_cost_nanos,json=writeCostNanos,proto3" json:"write_cost_nanos,omitempty"`
@@ -997,13 +996,6 @@ func (x *StoreHeartbeat) GetAddress() string {
 		return x.Address
 	}
 	return ""
-}
-
-func (x *StoreHeartbeat) GetGroups() bool {
-	if x != nil {
-		return x.Groups
-	}
-	return false
 }
 
 func (x *StoreHeartbeat) GetRegrouped() bool {
@@ -1568,7 +1560,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\x04jobs\x18P \x03(\aR\x04jobs\x12\x16\n" +
 	"\x06shared\x18Q \x03(\bR\x06shared\x12\x1c\n" +
 	"\tunchecked\x18R \x01(\bR\tunchecked\x12\x14\n" +
-	"\x05fresh\x18S \x01(\bR\x05fresh\"\xac\x03\n" +
+	"\x05fresh\x18S \x01(\bR\x05fresh\"\x94\x03\n" +
 	"\x0eStoreHeartbeat\x12\x1a\n" +
 	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1579,8 +1571,7 @@ const file_farsnap_v4_store_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\tR\x05store\x12\x1a\n" +
 	"\bunlinked\x18\x06 \x01(\bR\bunlinked\x12\x19\n" +
 	"\bwhole_at\x18\a \x01(\x03R\awholeAt\x12\x18\n" +
-	"\aaddress\x18\b \x01(\tR\aaddress\x12\x16\n" +
-	"\x06groups\x18- \x01(\bR\x06groups\x12\x1c\n" +
+	"\aaddress\x18\b \x01(\tR\aaddress\x12\x1c\n" +
 	"\tregrouped\x18. \x01(\bR\tregrouped\x12\x18\n" +
 	"\afailing\x18P \x01(\bR\afailing\x12(\n" +
 	"\x10write_cost_nanos\x18Q \x01(\x03R\x0ewriteCostNanos\x12(\n" +

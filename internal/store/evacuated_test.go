@@ -44,7 +44,7 @@ func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
 	defer cancel()
 	for _, pin := range pins {
-		if _, err := (Keeper{r.worker}).Keep(ctx, Move{UID: uid, Pins: only(pin)}, ids, func(error) {}); err != nil {
+		if _, err := (Remote{r.worker}).Keep(ctx, Move{UID: uid, Pins: only(pin)}, ids, func(error) {}); err != nil {
 			return err
 		}
 	}
@@ -55,7 +55,7 @@ func (r *rig) keepFor(uid uint32, ids []block.ID, pins ...string) error {
 func (r *rig) keepByName(ids []block.ID, pins ...string) error {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*hang)
 	defer cancel()
-	_, err := Keeper{r.worker}.keep(ctx, append(slices.Clip(pins), disk.UserLine(0), disk.MoveLine(0)), false, ids, func(error) {})
+	_, err := Remote{r.worker}.keep(ctx, append(slices.Clip(pins), disk.UserLine(0), disk.MoveLine(0)), false, ids, func(error) {})
 	return err
 }
 
@@ -173,7 +173,7 @@ func TestKeptBlockIsNotGoneWhileItsStoresAreDown(t *testing.T) {
 	for _, n := range holders {
 		n.kill()
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, 5*testTiming.keptLost)
+	ctx, cancel := context.WithTimeout(r.ctx, 5*testTiming.evacuatedLost)
 	defer cancel()
 	outcome, _ := r.tryRead(ctx, site.Ask{Class: waited}, ids)
 	assert.Empty(t, outcome.Gone)
@@ -185,7 +185,7 @@ func TestKeptBlockIsNotGoneWhileItsStoresAreDown(t *testing.T) {
 func TestKeepRefusesPastItsShare(t *testing.T) {
 	t.Parallel()
 	// A slow fetch would otherwise be labelled in parts, of which one meets the user's share first.
-	r := newRig(t, 2, 1, func(r *rig) { r.capacity, r.timing.keptLost = 8<<20, time.Hour })
+	r := newRig(t, 2, 1, func(r *rig) { r.capacity, r.timing.evacuatedLost = 8<<20, time.Hour })
 	pin, first := r.pin(), files(1, 2<<20)
 	r.evacuate(first, pin)
 	require.ErrorIs(t, r.keepFor(0, files(1, 12<<20), pin), ErrNoRoom)
@@ -333,7 +333,7 @@ func TestThirdCopiesGoThoughTheShareIsFull(t *testing.T) {
 // A store that already has a few of the blocks meets the user's share first.
 func TestTheUserIsBlamedOnlyIfEnoughStoresHaveRoom(t *testing.T) {
 	for stores, want := range map[int]error{2: ErrNoRoom, 3: ErrUserShare} {
-		k := &placer{wanted: keptCopies, stores: make([]*pb.Member, stores), overShare: true, full: map[int]bool{0: true}}
+		k := &placer{wanted: evacuatedCopies, stores: make([]*pb.Member, stores), overShare: true, full: map[int]bool{0: true}}
 		assert.ErrorIs(t, k.shortage(), want)
 	}
 }

@@ -45,12 +45,12 @@ type evacuation struct {
 	auditor   *auditor
 	reclaimer *reclaimer
 
-	keptDue     atomic.Bool
-	keptMoves   atomic.Int64           // rises when regroup has given evacuated frames to their stores
-	keptChecked atomic.Pointer[string] // the state that repairEvacuated has checked
-	scrubbed    atomic.Int64           // the disk's count of doubts when all kept frames were last read, or -1
-	shedding    atomic.Pointer[surplus]
-	trimmed     sync.Map // the claims that have lost some blocks since repairEvacuated last looked, and so the order of their labels
+	checkDue     atomic.Bool
+	regroupMoves atomic.Int64           // rises when regroup has given evacuated frames to their stores
+	checkedState atomic.Pointer[string] // the state that repairEvacuated has checked
+	scrubbed     atomic.Int64           // the disk's count of doubts when all evacuated frames were last read, or -1
+	shedding     atomic.Pointer[surplus]
+	trimmed      sync.Map // the claims that have lost some blocks since repairEvacuated last looked, and so the order of their labels
 }
 
 // keep hydrates and labels blocks on this store. It labels them as they come, so that a few which
@@ -96,7 +96,7 @@ func (e *evacuation) obtainLabelling(ctx context.Context, claim disk.Claim, term
 		for _, id := range verdicts {
 			judged[id] = true
 		}
-		if err := send(r); err != nil || time.Since(labelled) < e.timing.keptLost {
+		if err := send(r); err != nil || time.Since(labelled) < e.timing.evacuatedLost {
 			return err
 		}
 		sought := len(left)
@@ -170,9 +170,9 @@ func (e *evacuation) repairEvacuated(ctx context.Context) {
 		if !r.known() || time.Since(began) < e.timing.copiesLost && e.repair.awaitsUpgrades(r) {
 			continue
 		}
-		l := r.layout(e.timing.keptLost)
-		state, now := *e.keptChecked.Load(), e.keptState(l)
-		if now == state && time.Since(quiet) < e.timing.keptLost {
+		l := r.layout(e.timing.evacuatedLost)
+		state, now := *e.checkedState.Load(), e.copiesState(l)
+		if now == state && time.Since(quiet) < e.timing.evacuatedLost {
 			continue
 		}
 		if now != state && !r.retiring {
@@ -189,7 +189,7 @@ func (e *evacuation) repairEvacuated(ctx context.Context) {
 		var failure, loss error
 		for claim, labels := range claims {
 			if !r.retiring && (now != state || labels != checked[claim].labels && labels == earlier[claim]) {
-				e.keptDue.Store(true)
+				e.checkDue.Store(true)
 				found, err := e.keepAgain(ctx, l, claim, checked[claim], now == state)
 				if found.lost > 0 || err != nil {
 					switch need := e.needs(ctx, claim)[claim]; {
@@ -217,31 +217,31 @@ func (e *evacuation) repairEvacuated(ctx context.Context) {
 		maps.DeleteFunc(checked, func(claim disk.Claim, _ checkedClaim) bool { return claims[claim] == 0 })
 		e.setTrouble(ctx, "find all evacuated data", "restart those jobs on new pins", loss)
 		e.setTrouble(ctx, "restore the second copy of evacuated data", "start the stores that are down, or add one on another machine", failure)
-		e.keptDue.Store(failure != nil)
+		e.checkDue.Store(failure != nil)
 		earlier, quiet, rest = claims, time.Now(), e.timing.tick
 		if failure != nil {
-			now, rest = "", e.timing.keptLost
+			now, rest = "", e.timing.evacuatedLost
 		}
-		e.keptChecked.Store(&now)
+		e.checkedState.Store(&now)
 	}
 }
 
-// owesKept reports whether repairEvacuated has work, begun or not.
-func (e *evacuation) owesKept(r *roster) bool {
+// owesRepair reports whether repairEvacuated has work, begun or not.
+func (e *evacuation) owesRepair(r *roster) bool {
 	if !e.disk.HasClaims() {
 		return false
 	}
-	return e.scrubbed.Load() != e.disk.Stats().Doubts || e.keptUnchecked(r) || e.keptDue.Load()
+	return e.scrubbed.Load() != e.disk.Stats().Doubts || e.isUnchecked(r) || e.checkDue.Load()
 }
 
-// keptUnchecked reports whether the stores have changed since the blocks kept here were last found to have their copies.
-func (e *evacuation) keptUnchecked(r *roster) bool {
-	return r.known() && !r.retiring && e.keptState(r.layout(e.timing.keptLost)) != *e.keptChecked.Load()
+// isUnchecked reports whether the stores have changed since the blocks evacuated here were last found to have their copies.
+func (e *evacuation) isUnchecked(r *roster) bool {
+	return r.known() && !r.retiring && e.copiesState(r.layout(e.timing.evacuatedLost)) != *e.checkedState.Load()
 }
 
-// keptState changes whenever an evacuated block may have lost a copy.
-func (e *evacuation) keptState(l *layout) string {
-	return fmt.Sprint(l.placement(), l.runs, e.disk.Stats().Doubts, e.repair.regrouping(l), e.keptMoves.Load())
+// copiesState changes whenever an evacuated block may have lost a copy.
+func (e *evacuation) copiesState(l *layout) string {
+	return fmt.Sprint(l.placement(), l.runs, e.disk.Stats().Doubts, e.repair.regrouping(l), e.regroupMoves.Load())
 }
 
 // keepAgain repeats Keep for what is labelled here with a claim, and counts the blocks that exist nowhere. Of the
@@ -262,7 +262,7 @@ func (e *evacuation) keepAgain(ctx context.Context, l *layout, claim disk.Claim,
 			if k.silence[len(takes)] = errors.New("it doesn't answer"); l.takes[i] {
 				restarting[len(takes)] = m.peer
 			}
-		} else if m.peer != nil && !m.groups.Load() {
+		} else if m.peer != nil && !m.isHeard() {
 			mayShed = false // It has other holders in mind, and may be dropping its own copy on this store's word.
 		}
 		takes = append(takes, l.takes[i])
@@ -289,7 +289,7 @@ func (e *evacuation) keepAgain(ctx context.Context, l *layout, claim disk.Claim,
 		}
 		if regrouping {
 			moved, waiting := l.splitMoved(attempt, ids)
-			ids = append(moved, e.repair.notKeptAsBefore(attempt, l, claim, waiting)...)
+			ids = append(moved, e.repair.notLabelledAsBefore(attempt, l, claim, waiting)...)
 			for i, p := range restarting {
 				if !p.lost(0) { // It has been waited for, and needs no stand-in.
 					delete(k.silence, i)
@@ -412,7 +412,7 @@ func (e *evacuation) scrubEvacuated(ctx context.Context) {
 			e.scrubbed.Store(doubts)
 			last = time.Now()
 		} else {
-			monitor.Sleep(ctx, e.timing.keptLost)
+			monitor.Sleep(ctx, e.timing.evacuatedLost)
 		}
 	}
 }
