@@ -79,10 +79,15 @@ func (s *Store) search(ctx context.Context) {
 		if unreachable {
 			s.blindSpots.Add(1)
 		}
-		calls := time.Duration(s.runRound(ctx, s.flights.due(tick, unreachable)))
-		next.Reset(max(tick, calls*s.timing.searchRest))
-		monitor.Sleep(ctx, calls*tick/promptCallsPerTick)
+		prompt, repeated := s.timing.restsAfterSearch(s.runRound(ctx, s.flights.due(tick, unreachable)))
+		next.Reset(repeated)
+		monitor.Sleep(ctx, prompt)
 	}
+}
+
+// restsAfterSearch returns the pauses before a search that is called for, and before one that is only due again.
+func (t timing) restsAfterSearch(calls int) (prompt, repeated time.Duration) {
+	return time.Duration(calls) * t.tick / promptCallsPerTick, max(t.tick, time.Duration(calls)*t.searchRest)
 }
 
 // noteAnswerLocked calls for a search if this ends a silence of the source.

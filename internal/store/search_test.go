@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/monitor"
 	"farsnap/internal/model/block"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/pki"
@@ -165,17 +167,31 @@ func TestWhatTheSiteHasDoesNotWaitForASourceInDoubt(t *testing.T) {
 	r.eventually("the source's answer", ended.Load)
 }
 
-// Three waits for a repeated search would pass the rig's limit, and so would half a tick's rest after each search.
+// One wait for a repeated search would hang. Only a store in doubt, as when it finds a starved one silent, may need that.
 func TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick, r.timing.searchRest = 4*time.Second, 4*time.Second })
+	r := newRig(t, 5, 2, func(r *rig) { r.timing.tick, r.timing.searchRest = 4*time.Second, time.Hour })
+	defer r.background(func(ctx context.Context) {
+		for monitor.Sleep(ctx, r.timing.tick) {
+			for _, n := range r.nodes {
+				if slices.ContainsFunc(n.troubles.List(), func(p *pb.Problem) bool { return strings.HasPrefix(p.What, "can't tell whether") }) {
+					signal(n.flights.refused)
+				}
+			}
+		}
+	})()
 	lost := files(30, 100)
 	r.doom(lost, driver.ErrGone)
-	ctx, cancel := context.WithTimeout(r.ctx, hang)
-	defer cancel()
 	for one := range slices.Chunk(lost, 1) {
+		ctx, cancel := context.WithTimeout(r.ctx, hang)
 		outcome, err := r.tryRead(ctx, site.Ask{Class: waited, Job: "job"}, one)
+		cancel()
 		require.NoError(t, err)
 		require.Equal(t, one, outcome.Gone)
 	}
+}
+
+func TestASmallSiteHardlyRestsBeforeASearchThatAReaderWaitsFor(t *testing.T) {
+	prompt, _ := usualTiming.restsAfterSearch(4)
+	assert.Less(t, prompt, usualTiming.tick/100)
 }
