@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -74,6 +75,7 @@ type agent struct {
 	dirLock  io.Closer // held until the process exits
 	scratch  []config.Scratch
 	socket   string
+	listener net.Listener
 	viewsDir string
 	entrance entrance
 	keeper   *keeper.Keeper
@@ -126,9 +128,8 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	}
 	goruntime.KeepSpare()
 	goruntime.SlowMonitor() // The keeper has started, and so doesn't inherit that.
-	listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
-	if err != nil {
-		return fmt.Errorf("agent.socket: %w; choose a path in a directory that exists", err)
+	if err := a.listen(); err != nil {
+		return err
 	}
 	ctx, a.exit = context.WithCancel(ctx)
 	defer a.exit()
@@ -161,7 +162,7 @@ func Run(ctx context.Context, cfg *config.Config) error {
 	if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
 		return fmt.Errorf("tell systemd that the agent is ready: %w", err)
 	}
-	if err := server.Serve(listener); ctx.Err() == nil {
+	if err := server.Serve(a.listener); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -176,6 +177,17 @@ func start(cfg *config.Config) (a *agent, err error) {
 	a = &agent{socket: cfg.Agent.Socket, scratch: cfg.Agent.Scratch, views: map[string]*mounted{}, dead: map[string]deadView{}, starting: map[*use]string{}}
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
+	}
+	// Commands give a dead socket only a few seconds, but wait at this one however long the rest takes.
+	if Restarting(cfg) {
+		if err := a.listen(); err != nil {
+			return nil, err
+		}
+		defer func(listener net.Listener) {
+			if err != nil { // Or they would wait for each new attempt.
+				err = errors.Join(err, local.Unlink(cfg.Agent.Socket), listener.Close())
+			}
+		}(a.listener)
 	}
 	if err := keeper.CheckStranded(keeperSocket(dir), cfg.Path); err != nil {
 		return nil, err
@@ -220,6 +232,17 @@ func start(cfg *config.Config) (a *agent, err error) {
 	a.leases.EndOrphans()
 	pulse.Start(a.site, a.tasks)
 	return a, mounts.Watch(a.reapUnmounted)
+}
+
+// listen opens the socket, unless that is done.
+func (a *agent) listen() (err error) {
+	if a.listener != nil {
+		return nil
+	}
+	if a.listener, err = local.Listen("unix", a.socket, 0o666); err != nil {
+		return fmt.Errorf("agent.socket: %w; choose a path in a directory that exists", err)
+	}
+	return nil
 }
 
 func keeperSocket(dir string) string { return filepath.Join(dir, "keeper.sock") }

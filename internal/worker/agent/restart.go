@@ -13,7 +13,7 @@ import (
 	"farsnap/internal/rpc/pb"
 )
 
-// restartTimeout is how long a command waits for an agent that has ended to be back.
+// restartTimeout is how long a command waits for a new agent to begin its start.
 const restartTimeout = 5 * time.Second
 
 // AwaitRestart waits a few seconds at most while the socket has no agent behind it, so
