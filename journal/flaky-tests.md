@@ -169,13 +169,30 @@ No fault, limit or seed changed. The hang wasn't made to repeat.
   between its fork and its exec. That cause is inferred. The rig now waits until the address refuses connections.
 - `TestSuspendInAShellReturnsToTheOneOutside` once hung after its last check, with its bash at the prompt in spite of `SIGHUP`. Its clean-up now kills a bash that stays.
 
-## Pauses, and three failures without a proved cause
+## Pauses, and three failures under load
 
 `TestASecondSiteUnderOneNameDoesNotWaitForTheFirstsStores` had met [a fault of the product](bugs/second-site-inherits-ended-names.md), which a pause of the test's process showed at will.
 So the tests of `store`, `plans` and `keep` were run while their process was stopped for 2 s in every 7. None failed.
 
-Each of these failed once, at a load of about 300. Starvation is inferred, and none was changed.
+Each of these failed once, at a load of about 300. None failed again on starved cores, so each cause is inferred from where its time goes.
 
-- `TestMountAndPins` waited 20 s for a view to end after an unmount behind the agent's back. It then passed 30 runs alone.
-- `jobs/agent-restart-fails-a-start.sh` had starts fail that found no agent. A command waits 5 s for one, and the agent listens only once it has resumed its views.
-- `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` ran out of its minute, where it takes 10 s alone.
+- `jobs/agent-restart-fails-a-start.sh` had starts fail that found no agent. A command gives a dead socket 5 s, and the agent listened only at the end of its start. In 20 restarts on one shared core, the program
+  was running after 0.02 to 0.13 s, and listened after 0.11 to 0.41 s. Most of that went on a look at every process for a stranded keeper, and on resuming views, and both grow with the machine's use.
+  An agent that finds a dead socket now replaces it first, and removes it if the start fails. Otherwise commands would wait through every attempt of a crash loop. The script and the 5 s are unchanged.
+- `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` ran out of time. It gave 30 reads 45 s in all, to show that none waited for a repeated search. They took 3.5 s alone, and 22 to 25 s with six copies on one core,
+  where a log showed no such wait. So the test was wrong: it timed the cores. Repeated searches now rest for hours there, so that one wait fails it where it took three, and each read has the 45 s.
+  A store that reports a doubt is woken, since only that may need a repeat. The short rest between searches has a test without a clock. With either prompt wake-up removed from the product, it fails.
+- `TestMountAndPins` waited 20 s for a view and its pin to end after an unmount behind the agent's back. The pin ended only after a look at every descriptor on the machine. That took 0.3 to 0.5 s
+  beside 1,400 processes, and the pin's end 6 ms.
+
+## A record under `-race` that broke `no-stall`
+
+One such run on saturated cores broke it 16 times, with stalls of up to 21 s. Its files are gone, so CI's record (seed 7) was run again with a `-race` build.
+
+| Cores | Idle | Runnable threads | Result |
+|---|---|---|---|
+| 5, shared | Mostly 0 to 40% | 10 to 60 | Held. The longest stall was 8 s |
+| 2, shared | 0% for 140 s | About 60 | Two views of 23 s broke `no-stall`, and nothing else broke |
+
+That is starvation. On two cores the median view took 11.6 s before the first fault, 10.7 s over the whole saturated time, and 2.5 s once the cores had room. The two late ones began among some twenty other starts,
+while pins were made and the median read took 31 ms. Two listings of 8 and 12 s came just after a voter's restart. They may be timeouts that the lag had stretched, which wasn't traced. Neither run logged a data race.
