@@ -24,11 +24,12 @@ type crossing struct {
 // wan sends blocks in the source's own order, at a fixed rate. It stands for the stores' disks too:
 // what has landed is hydrated for good.
 type wan struct {
-	files  *namespace
-	pipe   line // seconds
-	rate   float64
-	asked  chan struct{}
-	stores []*node // nil unless landing costs them time
+	files   *namespace
+	pipe    line // seconds
+	readers line // of copies, which leave the link to others meanwhile
+	rate    float64
+	asked   chan struct{}
+	stores  []*node // nil unless landing costs them time
 
 	mu     sync.Mutex
 	order  *link.Order
@@ -39,7 +40,7 @@ type wan struct {
 
 func newWAN(files *namespace, rate float64) *wan {
 	return &wan{
-		files: files, pipe: line{rate: 1}, rate: rate, asked: make(chan struct{}, 1),
+		files: files, pipe: line{rate: 1}, readers: line{rate: 1}, rate: rate, asked: make(chan struct{}, 1),
 		order: link.NewOrder(), blocks: map[block.ID]*crossing{},
 	}
 }
@@ -85,13 +86,16 @@ func (w *wan) run(ctx context.Context) {
 			}
 			continue
 		}
-		blocks, each := w.files.standsFor(id.Stub), sourceTimePerBlock
+		blocks, crosses := w.files.standsFor(id.Stub), float64(w.files.crossingLength(id))/w.rate
+		var read time.Time
 		if w.files.copies[id.Stub.Ino] {
-			each = sourceTimePerCopy
+			read = w.readers.join(sourceTimePerCopy * blocks)
+		} else {
+			crosses = max(crosses, sourceTimePerBlock*blocks)
 		}
-		sent := w.pipe.join(max(float64(w.files.crossingLength(id))/w.rate, each*blocks))
-		time.AfterFunc(onTick(sent.Add(coldDelay)), func() { w.land(c, blocks) })
-		sleepUntil(ctx, sent.Add(-4*tick))
+		sent := w.pipe.join(crosses)
+		time.AfterFunc(onTick(later(sent, read).Add(coldDelay)), func() { w.land(c, blocks) })
+		sleepUntil(ctx, later(sent.Add(-4*tick), read.Add(-coldDelay)))
 	}
 }
 
