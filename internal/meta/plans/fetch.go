@@ -93,7 +93,7 @@ func (p *plan) startLocked(a *asker, ids []block.ID, length int64) {
 	b := batch{order: o, job: a.job, ids: ids, length: length}
 	small := isSmall(o.blocks)
 	// Without its program a job can do nothing, so that comes whatever it displaces. Data doesn't.
-	b.needsRoom = p.yields || !small && !p.listing.hasCode
+	b.needsRoom = !p.listing.hasCode && (p.yields || !small)
 	if !p.yields {
 		b.turn = p.service.line.enter(a.user, p.subtree, ids, small)
 	}

@@ -164,6 +164,7 @@ func TestOnlyAProgramTakesRoomThatTheStoresCannotSpare(t *testing.T) {
 		yields, comes bool
 	}{
 		"libraries":           {".so", 2000, false, true},
+		"some, later":         {".so", 100, true, true},
 		"a package":           {".py", 100, false, true},
 		"images":              {".jpg", 2000, false, false},
 		"some, after a start": {".jpg", 100, true, false},
