@@ -76,7 +76,7 @@ type Follower struct {
 
 // NewFollower returns the place of a view that has read nothing, and has that turn and a cache of that size.
 func NewFollower(turn int, cacheBytes int64) *Follower {
-	return &Follower{turn: turn, room: cacheBytes / 2, seen: map[list.Mark]struct{}{}, code: map[tree.Ino]bool{}, credit: maxCredit, slowness: 1, window: window{limit: min(laterWindow, cacheBytes/2)}}
+	return &Follower{turn: turn, room: cacheBytes / 2, seen: map[list.Mark]struct{}{}, code: map[tree.Ino]bool{}, credit: maxCredit, slowness: 1, window: window{limit: min(usualWindow, cacheBytes/2)}}
 }
 
 // Code notes that a file is a program or a shared library, and so not the job's own data.
@@ -235,7 +235,11 @@ func (f *Follower) HadPack() { f.window.wanted = false }
 // Waited notes a wait for the list, and whether the read then gave up.
 func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 	f.waiting--
-	if s := f.window.segmentOf(list.MarkOf(id)); s != nil && gaveUp {
+	s := f.window.segmentOf(list.MarkOf(id))
+	if s != nil && !gaveUp {
+		f.window.widen(waited, f.room)
+	}
+	if s != nil && gaveUp {
 		s.landed = true // Its other blocks aren't waited for.
 	} else if f.window.live && f.window.end-f.window.cursor < nearEnd {
 		f.credit = max(f.credit-waited/f.slowness, -maxCredit)

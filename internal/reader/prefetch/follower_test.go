@@ -119,9 +119,27 @@ func TestTheWindowGrowsWithTheHitsUpToItsLimit(t *testing.T) {
 	s.readOn(1, 100)
 	assert.InDelta(t, 400, s.asked, perPack)
 	s.readOn(100, 5000)
-	assert.InDelta(t, 5000+laterWindow/smallSize, s.asked, perPack)
+	assert.InDelta(t, 5000+usualWindow/smallSize, s.asked, perPack)
 	assert.Less(t, len(s.window.positions), knownAhead+2*keptBehind, "what lies behind is forgotten")
 	assert.False(t, s.reportDue(), "a follower has nothing to say")
+}
+
+func TestWaitsForPacksWidenTheWindow(t *testing.T) {
+	s := join(t, 20_000, false)
+	at := 1
+	ahead := func(waited time.Duration, gaveUp bool) int {
+		s.Waits()
+		s.Waited(small(at), waited, gaveUp)
+		s.readOn(at, at+3000)
+		at += 3000
+		return (s.asked - at) * smallSize
+	}
+	assert.InDelta(t, usualWindow, ahead(time.Second, false), list.SegmentBytes, "the first packs are late whatever the window")
+	assert.InDelta(t, usualWindow, ahead(time.Second, true), list.SegmentBytes, "a pack that never came says nothing")
+	assert.InDelta(t, usualWindow+readingRate/10, ahead(100*time.Millisecond, false), list.SegmentBytes)
+	assert.InDelta(t, maxWindow, ahead(time.Second, false), list.SegmentBytes)
+	s.room = usualWindow
+	assert.InDelta(t, usualWindow, ahead(time.Second, false), list.SegmentBytes, "it must fit in the cache")
 }
 
 func TestPacksStayWithinTheBudgetForUnopenedFiles(t *testing.T) {
@@ -138,7 +156,7 @@ func TestPacksStayWithinTheBudgetForUnopenedFiles(t *testing.T) {
 			require.Zero(t, s.WaitLimit(small(at), start), "no read waits for a pack that wasn't asked for")
 		}
 		if stride == 1 {
-			assert.InDelta(t, 4000+laterWindow/smallSize, s.asked, 300, "a job that reads what it gets earns the whole window")
+			assert.InDelta(t, 4000+usualWindow/smallSize, s.asked, 300, "a job that reads what it gets earns the whole window")
 		}
 	}
 }

@@ -16,11 +16,11 @@ func TestAFollowerHasFewPacksOutAndLearnsAListPieceByPiece(t *testing.T) {
 	s.readOn(1, list.ProvenHits)
 	s.answer()
 	assert.False(t, s.HasQuestion(), "the list is live, but its end is far off")
-	for at := list.ProvenHits; at < 40*perPack; at++ {
+	for at := list.ProvenHits; at < 80*perPack; at++ {
 		s.Read(small(at), start)
 		s.answer()
 	}
-	assert.Len(t, s.out, 32)
+	assert.Len(t, s.out, 64)
 }
 
 func TestReportsAreSpacedOut(t *testing.T) {

@@ -11,19 +11,18 @@ import (
 )
 
 const (
-	// The window of packs starts at one segment, and grows with the hits, up to so many bytes
-	// before compression. A crowd's first wave waits for each pack to be made and to come down its tree,
-	// which takes up to a second. What the others fetch early takes the network from it.
-	windowPerHit    = 64 << 10
-	firstWaveWindow = 192 << 20
-	laterWindow     = 80 << 20
-	maxPacksOut     = 32
-	// Packs that are on their way share the network, so the first comes little sooner than the last. Each
-	// level of a large crowd's trees adds that wait, which crowdBytesOut keeps short.
-	crowdBytesOut = 64 << 20
+	// The window of packs starts at one segment, and grows with the hits, up to usualWindow bytes before compression.
+	// What a view without cores fetches beyond that takes the network from those that have them.
+	windowPerHit = 64 << 10
+	usualWindow  = 80 << 20
+	// A pack takes up to a second to be made and to come down its tree. So a job that still waits for
+	// one widens its window by what it would have read meanwhile. journal/the-first-through.md has the figures.
+	readingRate = 400 << 20 // bytes a second
+	maxWindow   = 256 << 20
+	maxPacksOut = 64
 	// The view asks for more of the list when it knows fewer than knownAhead blocks, and
 	// remembers keptBehind, for parallel readers.
-	knownAhead = 6144
+	knownAhead = 12288
 	keptBehind = 4 * list.Reach
 	// It asks so many times without a hit.
 	maxIdleQuestions = 8
@@ -60,7 +59,6 @@ type window struct {
 	segments       []*segment
 	asked          int // segments, from the first
 	out            int // packs on their way
-	outBytes       int64
 	hits, hitBytes int64
 	missed         int64  // hits that the packs lacked
 	newest         uint64 // snapshot, among the contents of the packs
@@ -172,9 +170,6 @@ func (f *Follower) Answered(q Question, reply *pb.FollowReply) {
 	}
 	w.asking, w.live, w.cold, w.complete = false, reply.GetLive(), reply.GetCold(), !reply.GetMore()
 	w.reading, f.crowd = reply.GetReading(), max(f.crowd, int64(reply.GetCrowd()))
-	if f.crowd >= turnCrowd && list.WaveOf(f.turn) == 0 {
-		w.limit = min(firstWaveWindow, f.room)
-	}
 	from, marks := reply.GetFrom(), reply.GetMarks()
 	for i, length := range reply.GetLengths() {
 		if length <= 0 || int(length) > len(marks) || i >= len(reply.Bytes) {
@@ -216,7 +211,17 @@ func (w *window) admits(s *segment) bool {
 		return true
 	}
 	current := w.segments[w.segmentAt(w.cursor)]
-	return s.before+s.bytes-current.before <= min(w.limit, list.SegmentBytes+2*w.hitBytes+windowPerHit*w.hits)
+	return s.before+s.bytes-current.before <= min(w.limit, w.earned())
+}
+
+// earned returns how far ahead the hits would let the view fetch.
+func (w *window) earned() int64 { return list.SegmentBytes + 2*w.hitBytes + windowPerHit*w.hits }
+
+// widen takes a wait for a pack. One that the limit hasn't caused changes nothing.
+func (w *window) widen(waited time.Duration, room int64) {
+	if w.earned() > w.limit {
+		w.limit = min(w.limit+int64(waited.Seconds()*readingRate), maxWindow, room)
+	}
 }
 
 // PackOrder is a pack to fetch.
@@ -238,7 +243,7 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 		}
 		s.landed = true // Its reads ask the stores.
 	}
-	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut || f.crowd >= turnCrowd && w.outBytes >= crowdBytesOut {
+	if !w.wanted || w.asked == len(w.segments) || w.out == maxPacksOut {
 		return order, false
 	}
 	s := w.segments[w.asked]
@@ -247,7 +252,7 @@ func (f *Follower) NextPack(budget *Budget) (order PackOrder, ok bool) {
 	} else if budget != nil {
 		budget.Take(List, s.bytes-s.opened)
 	}
-	w.asked, w.out, w.outBytes, s.payer = w.asked+1, w.out+1, w.outBytes+s.bytes, budget
+	w.asked, w.out, s.payer = w.asked+1, w.out+1, budget
 	return PackOrder{list.Segment{Feed: list.Feed{List: f.list}, From: s.from, To: s.to}, s, w.epoch}, true
 }
 
@@ -260,7 +265,7 @@ func (f *Follower) Landed(order PackOrder, frames []block.Frame, err error) {
 	if order.epoch != w.epoch {
 		return
 	}
-	w.out, w.outBytes, order.segment.landed = w.out-1, w.outBytes-order.segment.bytes, true
+	w.out, order.segment.landed = w.out-1, true
 	for _, frame := range frames {
 		w.newest = max(w.newest, frame.ID().Stub.Version.Number)
 	}
