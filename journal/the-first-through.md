@@ -45,7 +45,7 @@ Times are seconds after the files began to flow. *The end* is when 5.9 GB of fir
 The first sitting's hosts took 4.0 and 4.7 s with 80 MiB, of which up to 2.5 were waits. All followers went at one pace, the window over a pack's 0.45 s.
 
 **The window that waits widen was kept.** These single runs can't tell it from a fixed 256 MiB. But it replaces two guesses, a wider window for the first wave and a bound on a crowd's bytes under way, and a view without cores takes no more than before.
-The trial still had those two. [Its patch](the-first-through.patch) has all of these variants and the trace.
+The trial still had those two. It also widened a lone follower's window, which then wasted 134 MB on leaving its list and failed a test's bound of 100. So only a crowd of over eight does. [Its patch](the-first-through.patch) has all of these variants and the trace.
 
 ## What stands in the way
 

@@ -236,7 +236,7 @@ func (f *Follower) HadPack() { f.window.wanted = false }
 func (f *Follower) Waited(id block.ID, waited time.Duration, gaveUp bool) {
 	f.waiting--
 	s := f.window.segmentOf(list.MarkOf(id))
-	if s != nil && !gaveUp {
+	if s != nil && !gaveUp && f.crowd > smallCrowd {
 		f.window.widen(waited, f.room)
 	}
 	if s != nil && gaveUp {

@@ -125,7 +125,7 @@ func TestTheWindowGrowsWithTheHitsUpToItsLimit(t *testing.T) {
 }
 
 func TestWaitsForPacksWidenTheWindow(t *testing.T) {
-	s := join(t, 20_000, false)
+	s := join(t, 25_000, false)
 	at := 1
 	ahead := func(waited time.Duration, gaveUp bool) int {
 		s.Waits()
@@ -136,6 +136,9 @@ func TestWaitsForPacksWidenTheWindow(t *testing.T) {
 	}
 	assert.InDelta(t, usualWindow, ahead(time.Second, false), list.SegmentBytes, "the first packs are late whatever the window")
 	assert.InDelta(t, usualWindow, ahead(time.Second, true), list.SegmentBytes, "a pack that never came says nothing")
+	s.crowd = smallCrowd
+	assert.InDelta(t, usualWindow, ahead(time.Second, false), list.SegmentBytes, "a few views wait only for their networks")
+	s.crowd++
 	assert.InDelta(t, usualWindow+readingRate/10, ahead(100*time.Millisecond, false), list.SegmentBytes)
 	assert.InDelta(t, maxWindow, ahead(time.Second, false), list.SegmentBytes)
 	s.room = usualWindow

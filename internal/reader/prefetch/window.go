@@ -15,7 +15,7 @@ const (
 	// What a view without cores fetches beyond that takes the network from those that have them.
 	windowPerHit = 64 << 10
 	usualWindow  = 80 << 20
-	// A pack takes up to a second to be made and to come down its tree. So a job that still waits for
+	// A crowd's pack takes up to a second to be made and to come down its tree. So a job that still waits for
 	// one widens its window by what it would have read meanwhile. journal/the-first-through.md has the figures.
 	readingRate = 400 << 20 // bytes a second
 	maxWindow   = 256 << 20
