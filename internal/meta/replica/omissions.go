@@ -19,7 +19,7 @@ import (
 
 const (
 	omissionsFile   = "omissions.json"
-	omissionsFormat = 1
+	omissionsFormat = 2
 )
 
 // omissions remembers what the source's audits have found, so that new views of a wrong
@@ -32,7 +32,7 @@ type omissions struct {
 func (o *omissions) open(dir string) error {
 	o.file = filepath.Join(dir, omissionsFile)
 	var saved []*pb.Omission
-	err := durable.Load(o.file, omissionsFormat, &saved)
+	err := durable.LoadSince(o.file, 1, omissionsFormat, &saved)
 	if err == nil {
 		o.known.Store(&saved)
 	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {

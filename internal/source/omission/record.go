@@ -17,7 +17,7 @@ import (
 
 const (
 	recordFile   = "audit.json"
-	recordFormat = 1
+	recordFormat = 2
 	// maxBytes bounds the names, since each of the source's reports carries them.
 	maxBytes = 512 << 10
 )
@@ -40,7 +40,7 @@ type Record struct {
 
 // Load takes a damaged file for absent, so that an audit is due.
 func Load(dir string) (r Record, err error) {
-	err = durable.Load(filepath.Join(dir, recordFile), recordFormat, &r)
+	err = durable.LoadSince(filepath.Join(dir, recordFile), 1, recordFormat, &r)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
 		return Record{}, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"farsnap/internal/base/testenv/frozen"
 	"farsnap/internal/model/tree"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/source/driver"
@@ -63,4 +64,17 @@ func TestFrozenRecord(t *testing.T) {
 	r, err := Load("testdata/record-1")
 	require.NoError(t, err)
 	require.Equal(t, want, r)
+
+	want.Omissions[0].Names[0].Listed = true
+	frozen.Format{
+		Write: func(t *testing.T, dir string) { require.NoError(t, want.Save(dir)) },
+		Read: func(t *testing.T, dir string) error {
+			r, err := Load(dir)
+			if err == nil {
+				require.Equal(t, want, r)
+			}
+			return err
+		},
+		Supersede: frozen.StateFile(recordFile, recordFormat),
+	}.Test(t)
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -36,10 +35,18 @@ func TestFrozen(t *testing.T) {
 		Added:    []*pb.EntryReply{{Found: true, Parent: 3, Name: []byte("out"), Attr: []byte{0, 6}}},
 		Covering: []*pb.EntryReply{{Found: true, Parent: 3, Name: []byte("runs"), Attr: []byte{0, 7}}},
 	}
+	audited := func(r *record) {
+		r.Wrong = &pb.Omission{First: 2, Last: 3, Names: []*pb.WrongName{{Path: []byte("a/\xff"), Parent: 2, Ino: 3, Listed: true}}}
+		r.Uses = append(r.Uses, &use{
+			ID: "step-id", Owner: r.Pin.Owner, Since: r.Uses[0].Since, Process: local.Process{PID: 1, Started: 2}, ForJob: true, Misled: "why",
+			Afterword: &pb.Afterword{JobFile: "/agent/slurm/4.json", Helper: []string{"name", "4"}, Env: [][]byte{[]byte("A=\xff")}},
+		})
+	}
 	frozen.Format{
 		Write: func(t *testing.T, dir string) {
 			m := &mounted{master: filepath.Join(dir, "view-id"), record: sample()}
 			m.Guard, m.Made = guarded, made
+			audited(&m.record)
 			require.NoError(t, os.Mkdir(m.master, 0o700))
 			require.NoError(t, (&agent{views: map[string]*mounted{m.id: m}}).save(m))
 		},
@@ -47,11 +54,15 @@ func TestFrozen(t *testing.T) {
 			records, err := loadRecords(dir)
 			if err == nil {
 				want := sample()
-				if !strings.HasSuffix(t.Name(), "/1.zip") {
+				switch filepath.Base(t.Name()) {
+				case "1.zip":
+				case "2.zip":
 					want.Guard = guarded
-				}
-				if !strings.HasSuffix(t.Name(), "/1.zip") && !strings.HasSuffix(t.Name(), "/2.zip") {
-					want.Made = made
+				case "3.zip":
+					want.Guard, want.Made = guarded, made
+				default:
+					want.Guard, want.Made = guarded, made
+					audited(&want)
 				}
 				require.Equal(t, map[string]*record{"view-id": &want}, records)
 			}

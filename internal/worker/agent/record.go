@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	recordFormat = 3
+	recordFormat = 4
 	recordSuffix = ".json"
 )
 
