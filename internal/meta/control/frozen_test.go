@@ -63,7 +63,7 @@ func TestFrozen(t *testing.T) {
 			defer n.stop()
 			if !slices.Contains([]string{"1.zip", "2.zip", "3.zip", "4.zip"}, filepath.Base(t.Name())) {
 				n.do(func(tx *quorum.Tx) {
-					assert.Equal(t, 1, int(tx.Count(unwitnessedPrefix+triedKey)), "the last try still asks for its record")
+					assert.Equal(t, 1, tx.Count(unwitnessedPrefix+triedKey), "the last try still asks for its record")
 					assert.Equal(t, thisSpan(tx).Epoch, rememberedFrom(tx), "no witness has yet shown that this start is no restore")
 				})
 			}
