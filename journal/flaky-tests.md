@@ -177,13 +177,14 @@ So the tests of `store`, `plans` and `keep` were run while their process was sto
 Each of these failed once, at a load of about 300. None failed again on starved cores, so each cause is inferred from where its time goes.
 
 - `jobs/agent-restart-fails-a-start.sh` had starts fail that found no agent. A command gives a dead socket 5 s, and the agent listened only at the end of its start. In 20 restarts on one shared core, the program
-  was running after 0.02 to 0.13 s, and listened after 0.11 to 0.41 s. Most of that went on a look at every process for a stranded keeper, and on resuming views, and both grow with the machine's use.
+  was running after 0.02 to 0.13 s, and listened after 0.11 to 0.41 s. Most of that went on a look at every process for a stranded keeper, and on resuming views, and both grow with the machine's use. Resuming now reads the table of mounts once, and not for each view.
   An agent that finds a dead socket now replaces it first, and removes it if the start fails. Otherwise commands would wait through every attempt of a crash loop. The script and the 5 s are unchanged.
 - `TestLostFilesThatAreReadInTurnDoNotWaitForTheBudgetOfRepeats` ran out of time. It gave 30 reads 45 s in all, to show that none waited for a repeated search. They took 3.5 s alone, and 22 to 25 s with six copies on one core,
   where a log showed no such wait. So the test was wrong: it timed the cores. Repeated searches now rest for hours there, so that one wait fails it where it took three, and each read has the 45 s.
   A store that reports a doubt is woken, since only that may need a repeat. The short rest between searches has a test without a clock. With either prompt wake-up removed from the product, it fails.
 - `TestMountAndPins` waited 20 s for a view and its pin to end after an unmount behind the agent's back. The pin ended only after a look at every descriptor on the machine. That took 0.3 to 0.5 s
-  beside 1,400 processes, and the pin's end 6 ms.
+  beside 1,400 processes, and the pin's end 6 ms. The order is right, since a pin should outlast its view's readers, and no time is promised. So the test's limit was wrong, and is now two minutes.
+  A pin that leaks still fails it, as pins last a day there.
 
 ## A record under `-race` that broke `no-stall`
 

@@ -168,12 +168,13 @@ func (r *rig) awaitPins(t *testing.T, count int) {
 	}
 }
 
-// awaitNothing waits until there is no view, and no pin without a name.
+// awaitNothing waits until there is no view, and no pin without a name. A pin may end only after a look at
+// all of the machine's processes, whose time depends on the other tests.
 func (r *rig) awaitNothing(t *testing.T) {
 	t.Helper()
 	require.Eventually(t, func() bool {
 		return len(r.views(t)) == 0 && !slices.ContainsFunc(r.pins(t), func(p agent.PinReport) bool { return p.Name == "" })
-	}, soon, tick)
+	}, 2*time.Minute, tick)
 }
 
 func (r *rig) link(t *testing.T, action lab.LinkAction) {

@@ -170,6 +170,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 			records[id] = nil
 		}
 	}
+	numbers := mounts.Devices()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, r := range records {
@@ -180,7 +181,7 @@ func (a *agent) resume(records map[string]*record, devices map[string]*os.File) 
 			m.lease.ResumeLooks(looksPath(id))
 			m.lease.RecallWrong(r.Wrong)
 			if root, err := r.Root.Tree(); err == nil && device != nil && len(r.Uses) > 0 {
-				m.device = mounts.DeviceOf(id)
+				m.device = numbers[id]
 				m.view = a.host.Reopen(m.lease, m.options(), root)
 				a.serveLocked(m, device)
 				for _, u := range m.Uses {

@@ -78,14 +78,18 @@ func (t Table) View(id uint64) string {
 }
 
 // DeviceOf returns the device number of a view's files, or 0 if no mount shows it.
-func DeviceOf(view string) uint64 {
+func DeviceOf(view string) uint64 { return Devices()[view] }
+
+// Devices is DeviceOf for all views.
+func Devices() map[string]uint64 {
 	table, _ := Read()
+	devices := map[string]uint64{}
 	for id, mount := range table {
-		if table.View(id) == view {
-			return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
+		if view := table.View(id); view != "" {
+			devices[view] = unix.Mkdev(uint32(mount.Major), uint32(mount.Minor))
 		}
 	}
-	return 0
+	return devices
 }
 
 // HasDevice reports whether any mount has that device number.
