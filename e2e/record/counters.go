@@ -46,7 +46,23 @@ func (m *machine) keepScraping() {
 	}
 }
 
+// neededCounts names the judge's own counts that a run's options must raise.
+func (r *run) neededCounts() map[string]bool {
+	return map[string]bool{
+		"orders given": r.orders, "results seen again": r.results, "fresh views": r.fresh,
+		"recorded inputs": r.everything, "compared layers": r.everything, "evacuations": r.everything,
+	}
+}
+
 func (r *run) recordCounters() {
+	for name, needed := range r.neededCounts() {
+		if needed {
+			r.rec.add(event{Kind: "needed", Name: name})
+		}
+	}
+	for _, s := range r.sites {
+		r.rec.add(event{Kind: "counter", Name: "evacuations", Number: int64(len(s.evacuations()))})
+	}
 	for name, needed := range r.counters() {
 		e := event{Kind: "counter", Name: name}
 		if needed {
@@ -69,6 +85,11 @@ func (j *judge) checkCounters() {
 		}
 		if j.counts["needed counters"]++; e.Number == 0 {
 			j.fail(e.Check, e, "%s stayed at 0", e.Name)
+		}
+	}
+	for _, e := range j.kinds["needed"] {
+		if j.counts["needed counts"]++; j.counts[e.Name] == 0 {
+			j.fail("enough-load", e, "there were no %s", e.Name)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -225,6 +225,60 @@ var rareForgeries = []struct {
 			e.Err, e.End = "input/output error", e.End+time.Minute.Milliseconds()
 		}
 	}},
+	{"results written", "results-stay", func(e *event) { // The results have come off their path.
+		if e.Kind == "result" {
+			e.Err = "read-only file system"
+		}
+	}},
+	{"results seen again", "results-stay", func(e *event) { // Writes go somewhere else than DIR.
+		if e.Kind == "results" && e.View == 0 {
+			e.Entries = nil
+		}
+	}},
+	{"results seen again", "results-stay", func(e *event) { // Files are cut short.
+		if e.Kind == "results" {
+			e.Entries = maps.Clone(e.Entries)
+			for name := range e.Entries {
+				e.Entries[name] = resultName(nil)
+			}
+		}
+	}},
+	{"results written", "one-snapshot", func(e *event) { // Other jobs see the path that was made for results.
+		if e.Kind == "list" && e.Path == "." && e.Name == "" && e.Err == "" {
+			e.Entries = maps.Clone(e.Entries)
+			e.Entries[places[0].hides] = "drwxr-xr-x"
+		}
+	}},
+	{"recorded inputs", "true-inputs", func(e *event) {
+		if e.Kind == "inputs" {
+			e.Entries = nil
+		}
+	}},
+	{"fresh views", "fresh", func(e *event) { // A change that was saved is missing.
+		if e.Fresh > 0 {
+			e.Generation += 1000
+		}
+	}},
+	{"fresh views", "fresh", func(e *event) { // The snapshot is from before the request.
+		if e.Fresh > 0 {
+			e.Start = e.End + time.Minute.Milliseconds()
+		}
+	}},
+	{"fresh views", "jobs-start", func(e *event) { // It gives up early.
+		if e.Fresh > 0 {
+			e.Err, e.End = "no fresh snapshot", e.Start
+		}
+	}},
+	{"views young enough", "fresh", func(e *event) {
+		if e.MaxAge > 0 {
+			e.Start += time.Minute.Milliseconds()
+		}
+	}},
+	{"needed counts", "enough-load", func(e *event) {
+		if e.Kind == "needed" {
+			e.Name = "uses of a feature that was idle"
+		}
+	}},
 	{"checked warms", "pinned-stays", func(e *event) {
 		if e.Kind == "warm" {
 			e.Err = "some are cold"
@@ -270,27 +324,4 @@ func missedForgeries(record []event, counts map[string]int) (tried int, missed [
 	}
 	must(judges.Wait())
 	return tried, missed
-}
-
-// So many stalls are forged for each kind of call, and so many of them all must be caught.
-const forgedStalls, neededStalls = 10, 10
-
-// caughtStalls adds a minute to some calls of a kind, spread evenly over the time of the faults, and returns how many of them
-// `no-stall` notices. The rest fall where faults explain the wait.
-func caughtStalls(record []event, kind string) int {
-	var first, last int64
-	for _, e := range record {
-		if e.Kind == "fault" && e.Site != "" {
-			first, last = min(cmp.Or(first, e.Start), e.Start), max(last, e.End)
-		}
-	}
-	forged, stall := slices.Clone(record), time.Minute.Milliseconds()
-	var n int64
-	for i, e := range forged {
-		if n < forgedStalls && e.Kind == kind && e.Start >= first+max(last-stall-first, 0)*n/forgedStalls {
-			forged[i].End += stall
-			n++
-		}
-	}
-	return len(judgeRecord(forged).broken["no-stall"])
 }

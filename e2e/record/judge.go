@@ -60,13 +60,7 @@ func judgeFile(path string) int {
 		return 1
 	}
 	tried, missed := missedForgeries(record, j.counts)
-	all := 0
-	for _, kind := range []string{"list", "read", "view"} {
-		caught := caughtStalls(record, kind)
-		fmt.Printf("%d of %d forged stalls of a %s were caught\n", caught, forgedStalls, kind)
-		all += caught
-	}
-	if all < neededStalls {
+	if !j.catchesStalls(record) {
 		missed = append(missed, "no-stall")
 	}
 	if len(missed) > 0 {
@@ -114,10 +108,13 @@ func judgeRecord(record []event) *judge {
 	j.checkLosses()
 	j.checkWholeTrees()
 	j.checkDeadDisks()
-	j.checkCounters()
 	j.checkPauses()
 	j.checkExtras()
 	j.checkHomes()
+	j.checkResults()
+	j.checkInputs()
+	j.checkAges()
+	j.checkCounters()
 	for _, e := range j.kinds["step"] {
 		if e.Err != "" {
 			j.fail(e.Check, e, "waited in vain until %s", e.Name)

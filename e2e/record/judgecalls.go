@@ -32,6 +32,8 @@ func (j *judge) findTruths() {
 		if j.truths[id] = byUUID[v.UUID]; j.truths[id] != nil && v.Subtrees != nil {
 			j.counts["views of several subtrees"]++
 			j.truths[id] = only(*j.truths[id], v.Subtrees)
+		} else if j.truths[id] != nil && v.Hides != "" {
+			j.truths[id] = except(*j.truths[id], v.Hides)
 		}
 	}
 }
@@ -44,6 +46,15 @@ func only(truth event, subtrees []string) *event {
 	}
 	truth.Dirs = maps.Clone(truth.Dirs)
 	truth.Dirs["."] = top
+	return &truth
+}
+
+// except takes a path out of its directory's listing.
+func except(truth event, path string) *event {
+	dir := filepath.Dir(path)
+	truth.Dirs = maps.Clone(truth.Dirs)
+	truth.Dirs[dir] = maps.Clone(truth.Dirs[dir])
+	delete(truth.Dirs[dir], filepath.Base(path))
 	return &truth
 }
 
@@ -107,7 +118,9 @@ func (j *judge) checkAgreement(e event, uuid, path string) {
 		if path == "." && e.Name == "" { // A view of several subtrees shows only those.
 			path += fmt.Sprint(slices.Sorted(slices.Values(j.views[e.View].Subtrees)))
 		}
-		path += "/" + e.Name
+		if path += "/" + e.Name; j.views[e.View].Hides == wideDir { // Other places aren't in the snapshot.
+			path += wideDir
+		}
 		agree("one-snapshot", 0, e.Entries)
 	}
 	for i, sum := range e.Sums {

@@ -192,7 +192,9 @@ func (f *strike) loseCatalogsAndStore() {
 	if f.combined || f.storeCount < 3 || !f.lock(&f.history) || !f.lock(&f.catalogLoss) || !f.lock(&f.storeLoss) {
 		return
 	}
-	f.lose(append(f.voters(), pick(f.rng, f.stores()))...)
+	store := pick(f.rng, f.stores())
+	f.lose(append(f.voters(), store)...)
 	f.step("recovers", "the catalog nodes catch up", mending, f.catchesUp())
+	f.last.Who = store.name // The voters are well, and excuse no more waits.
 	f.step("recovers", "the stores are refilled", mending, func() error { return f.whole("store", 0) })
 }

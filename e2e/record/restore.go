@@ -94,15 +94,22 @@ var evacuationLine = regexp.MustCompile(`(?m)^time=(\S+) .*msg="a pin was evacua
 
 // recordEvacuations takes them from the nodes' logs, which no restore puts back.
 func (s *site) recordEvacuations() {
+	for _, e := range s.evacuations() {
+		s.rec.add(e)
+	}
+}
+
+func (s *site) evacuations() (all []event) {
 	for _, m := range s.nodes {
 		log, err := os.ReadFile(m.path("logs", m.name+".log"))
 		must(err)
 		for _, match := range evacuationLine.FindAllStringSubmatch(string(log), -1) {
 			at, err := time.Parse(time.RFC3339, match[1])
 			must(err)
-			s.rec.add(event{Kind: "evacuated", Site: s.name, PinID: match[2], Start: at.UnixMilli(), End: at.UnixMilli()})
+			all = append(all, event{Kind: "evacuated", Site: s.name, PinID: match[2], Start: at.UnixMilli(), End: at.UnixMilli()})
 		}
 	}
+	return all
 }
 
 // evacuatedBeforeARestore returns the live pins whose files a restore may have taken from the stores.

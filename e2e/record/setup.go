@@ -114,6 +114,9 @@ func (r *run) writeConfigs() {
 	configs := map[*machine]string{}
 	for _, m := range r.sources() {
 		rest := r.tree.config()
+		if r.fresh {
+			rest = "fresh_interval = '1s'\n" + rest
+		}
 		if r.readers != nil {
 			rest = fmt.Sprintf("advertise = '127.0.0.1:%d'\n", m.port) + rest
 		}

@@ -30,7 +30,7 @@ func (f *strike) slowDisks(machines ...*machine) {
 
 // inFits keeps stopping each machine for that long. It lasts longer than other faults, since load must build up.
 func (f *strike) inFits(pause time.Duration, stop, resume func(*machine)) {
-	ctx, cancel := context.WithTimeout(context.Background(), f.longest/2+upTo(f.rng, f.longest.Seconds()))
+	ctx, cancel := context.WithTimeout(context.Background(), max(f.shortest(), f.longest/2)+upTo(f.rng, f.longest.Seconds()))
 	defer cancel()
 	var all sync.WaitGroup
 	for _, m := range f.hit {

@@ -3,11 +3,15 @@ package main
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // longestStall is how many seconds a call may wait, in all, while it has what it needs. Of the times that
 // docs/failures.md gives for getting round one sick node, this is the longest.
 const longestStall = 20
+
+// longFault is long enough that a call which waits for its end breaks that bound.
+const longFault = 30 * time.Second
 
 // moment is one second at one site.
 type moment struct {
@@ -112,8 +116,11 @@ func (j *judge) mayWait(call, caller event, at moment) bool {
 	needsSource := noSource && (call.Kind != "read" || t.stores > 0 || !j.isHydrated(call, at)) // A sick store may have the only copy so far.
 	noBlock := needsSource || len(t.hosts) > 1 || t.mostStores ||
 		(t.stores > 0 || j.regrouping(at)) && j.mayHaveLost(at.site, j.heldSince(caller), at.second*1000) && j.mayBeGone(call, caller) // All must say that it is gone.
+	if call.Fresh > 0 && j.mayLackSnapshots(at) {
+		return true
+	}
 	switch call.Kind {
-	case "list":
+	case "list", "result", "results":
 		return false
 	case "read":
 		return noBlock
@@ -133,6 +140,9 @@ func (j *judge) checkStall(e event) {
 		caller = v
 	}
 	waited := -int(e.Idle / 1000)
+	if e.Fresh > 0 { // It may need a new leader first, and then a snapshot.
+		waited -= longestStall
+	}
 	for second := e.Start/1000 + 1; second < e.End/1000 && waited <= longestStall; second++ {
 		if !j.mayWait(e, caller, moment{caller.Site, second}) {
 			waited++

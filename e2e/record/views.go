@@ -30,6 +30,9 @@ type view struct {
 	timeout time.Duration
 	strict  bool // It ends at a failed read, even if it is to read everything.
 	library bool // It uses the Go client, as root.
+
+	fresh, maxAge time.Duration
+	inputs        string // the file for --record
 }
 
 func (s *site) someView(rng *rand.Rand, l *lease) view {
@@ -78,7 +81,16 @@ func (s *site) open(v view) {
 		v.flags = append(v.flags, "--read-timeout", forever.String())
 		v.Way = cmp.Or(v.Way, "pages")
 	}
-	v.Root = s.mountPoint(e.View)
+	if e.Fresh = v.fresh.Milliseconds(); v.fresh > 0 {
+		e.Generation, v.flags = s.tree.generation.Load(), append(v.flags, "--fresh="+v.fresh.String())
+	}
+	if e.MaxAge = v.maxAge.Milliseconds(); v.maxAge > 0 {
+		v.flags = append(v.flags, "--max-age", v.maxAge.String())
+	}
+	if v.inputs != "" {
+		v.flags = append(v.flags, "--record", v.inputs)
+	}
+	e.Hides, v.Root = v.Hides, s.mountPoint(e.View)
 	must(os.Chown(v.Root, v.uid, v.uid))
 	taskFile, mounted := v.Root+".task", v.lease != nil && v.lease.mount != nil
 	if mounted {
@@ -154,6 +166,9 @@ func (s *site) open(v view) {
 		}
 	case err != nil:
 		err = fmt.Errorf("%w: %s", err, lastLine(said.String()))
+	}
+	if v.inputs != "" && !strings.Contains(said.String(), "wasn't written") {
+		s.recordInputs(e.View, v.inputs)
 	}
 	if e.End != 0 {
 		e = event{Kind: "closed", View: e.View, Start: e.End}
