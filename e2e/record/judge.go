@@ -23,6 +23,7 @@ type judge struct {
 
 	troubles map[moment]trouble
 	supplies map[shownFile][]event // the reads that got something, by their ends; nil until it is needed
+	fetches  map[[2]string][]event // the reads and warms, by lease and path; likewise
 }
 
 // startingUp is how many milliseconds a fault counts for after its end, when a daemon has only just been started.
