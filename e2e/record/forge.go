@@ -41,7 +41,7 @@ var forgeries = []struct {
 		}
 	}},
 	{"one-tree-a-job", func(e *event) {
-		if e.Kind == "view" && e.Guest {
+		if e.Kind == "view" && e.Lease != "" && e.View%2 == 0 {
 			e.Number++
 		}
 	}},
@@ -217,7 +217,7 @@ var rareForgeries = []struct {
 	}},
 	{"copied pins", "one-tree-a-job", func(e *event) {
 		if e.Like != "" {
-			e.Like = "x-nameless"
+			e.Like = "another"
 		}
 	}},
 	{"reads of kept files", "kept-stays", func(e *event) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -134,4 +135,55 @@ func TestARestoreExcusesAHurtPinOnlyByItsEvacuation(t *testing.T) {
 	assert.NotEmpty(t, finds(at(30, 30, event{Kind: "evacuated", PinID: "1"})), "the stores have had its files since")
 	assert.NotEmpty(t, finds(at(10, 10, event{Kind: "evacuated", PinID: "2"})), "that is another pin")
 	assert.NotEmpty(t, finds(at(203, 204, event{Kind: "read", View: 1, Path: "changed", Err: "input/output error"})), "its hold should have stayed")
+}
+
+func TestResultsAndAgesAreJudgedByWhatCameBefore(t *testing.T) {
+	site := []event{
+		at(10, 10, event{Kind: "truth", UUID: "one", Generation: 5}),
+		at(8, 12, event{Kind: "view", View: 1, UUID: "one", Fresh: 60_000, Generation: 5}),
+		at(20, 21, event{Kind: "result", View: 1, Path: "dir", Name: "f"}),
+	}
+	look := func(start int64, entries map[string]string) event {
+		return at(start, 30, event{Kind: "results", Path: "dir", Entries: entries})
+	}
+	view := func(start, end int64, e event) event {
+		e.Kind, e.View, e.UUID = "view", 2, "one"
+		return at(start, end, e)
+	}
+	late, old := event{Fresh: 3000, Err: "no fresh snapshot after 3s"}, event{MaxAge: 10_000, Err: "snapshot 1 is 11s old, and the job allows 10s"}
+	for name, c := range map[string]struct {
+		check           string
+		excused, broken event
+	}{
+		"a missing result":    {"results-stay", look(20, nil), look(22, nil)},
+		"a result's bytes":    {"results-stay", look(22, map[string]string{"f": "f"}), look(22, map[string]string{"f": "g"})},
+		"an earlier snapshot": {"fresh", view(9, 15, event{Fresh: 3000}), view(11, 15, event{Fresh: 3000})},
+		"a missing change":    {"fresh", view(9, 15, event{Fresh: 3000, Generation: 5}), view(9, 15, event{Fresh: 3000, Generation: 6})},
+		"an old snapshot":     {"fresh", view(14, 15, event{MaxAge: 5000}), view(17, 18, event{MaxAge: 5000})},
+		"giving up":           {"jobs-start", view(20, 23, late), view(20, 22, late)},
+		"a refusal for age":   {"jobs-start", view(20, 21, old), view(13, 14, old)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Empty(t, judgeRecord(append(slices.Clone(site), c.excused)).broken[c.check])
+			assert.NotEmpty(t, judgeRecord(append(slices.Clone(site), c.broken)).broken[c.check])
+		})
+	}
+}
+
+func TestARunForStallsNeedsALongFaultThatEachKindOfCallShouldGetRound(t *testing.T) {
+	catches := func(seconds int64, who ...string) bool {
+		record := append(stores(), event{Kind: "long-faults"})
+		for i := range int64(5) {
+			record = append(record, at(100*i, 100*i+seconds, event{Kind: "fault", Name: "kill", Who: strings.Join(who, " ")}))
+		}
+		for second := range int64(500) {
+			for _, kind := range []string{"view", "list", "read"} {
+				record = append(record, at(second, second, event{Kind: kind, View: second + 1, Who: "worker"}))
+			}
+		}
+		return judgeRecord(record).catchesStalls(record)
+	}
+	assert.True(t, catches(30, "a"))
+	assert.False(t, catches(10, "a"), "a call may wait for the end of each")
+	assert.False(t, catches(30, "a", "b"), "two stores explain any read's wait")
 }
