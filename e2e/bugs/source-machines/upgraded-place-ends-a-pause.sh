@@ -13,7 +13,8 @@ small_up --source "directory:$COPIES/*" --readers 1 --interval 1s
 must within 30 all_have 1
 must on source pause >/dev/null && must on source resume >/dev/null
 FARSNAP=$TESTED
-reconfigure -e ''
+must lab kill all
+must lab start all
 must within 30 all_have 1
 control || back_up_place
 must on source pause >/dev/null

@@ -1,8 +1,7 @@
 #!/bin/bash
-# "A `chmod` takes nothing of another's contents" (writable.md), and running jobs outlast an upgrade (CHANGELOG.md). A job with a kept DIR runs
-# while the site is upgraded from ca881442. A new job then saves a new result there, and the first only changes that file's mode, and ends.
-# Both succeed, and DIR has the old contents again. In the control the site is upgraded before the first job.
-# Cause: a baseline of format 1 has only each file's inode and ctime, so the new agent takes any change of ctime for new contents.
+# Nothing older replaces a kept result. A job with a kept DIR runs, against the manual, while the site is upgraded from ca881442. A new job
+# has a new result for that DIR, and must wait. The first only changes that file's mode, and ends. DIR must then get the new result, and keep it.
+# In the control the site is upgraded before the first job.
 #   FARSNAP_OLD=PATH   ca881442, already built
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../helpers/restores.bash"
@@ -20,10 +19,19 @@ background writes 0 "touch $W/begun; while [ -d $W ] && [ ! -e $W/go ]; do sleep
 first=$!
 must within 120 test -e "$W/begun"
 control || upgraded
-must writes 1 'echo new >result'
-must grep -qx new "$W/kept/result"
+background writes 1 'echo new >result' 2>"$W/said"
+second=$!
+within 60 grep -qs "in use by process" "$W/said" || bug "the new job doesn't wait for the one from before the upgrade: $(cat "$W/said")"
 touch "$W/go"
 wait "$first"
 status=$?
-grep -qx new "$W/kept/result" || bug "a job that only ran chmod gave status $status, and the other's saved result is '$(cat "$W/kept/result")' again"
+# The old `run` is refused, and so may fail. Its layer must be saved all the same, at the latest on request.
+all_saved() {
+	for id in $(on worker-0 layers --json | jq -r '.[] | select(.state == "unsaved") | .id'); do on worker-0 layers save "$id" >"$W/why" 2>&1; done
+	[ "$(on worker-0 layers --json | jq length)" = 0 ]
+}
+within 60 all_saved || bug "the first job gave status $status, and its layer can't be saved: $(cat "$W/why")"
+wait "$second" || bug "the new job failed: $(cat "$W/said")"
+found="$(cat "$W/kept/result") $(stat -c %a "$W/kept/result")"
+[ "$found" = "new 600" ] || bug "a job that only ran chmod gave status $status, and the result and its mode are '$found'"
 held "the newer result stays"
