@@ -17,8 +17,8 @@ done
 (while :; do dd if=/dev/zero of=/tank/other/load bs=1M count=20 2>/dev/null; done) &
 for round in $(seq 12); do
 	must snap
-	got=$(on worker-0 run --at /tmp/disks -- cat /tmp/disks/child/f 2>&1)
-	[ "$got" = hello ] || bug "in round $round a new job read '$got'; status: $(on source status | grep -m 1 -A 1 'be read')"
+	got=$(on worker-0 run --at /tmp/disks -- cat /tmp/disks/child/f 2>/tmp/said) &&
+		[ "$got" = hello ] || bug "in round $round a new job read '$got' ($(cat /tmp/said)); status: $(on source status | grep -m 1 -A 1 'be read')"
 done
 held "each job read the child"
 SCRIPT
