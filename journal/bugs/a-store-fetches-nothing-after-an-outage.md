@@ -30,4 +30,5 @@ could have been replayed with its header and none of its pages.
 - the source says that it waits for this store (`LinkStalls.held`), and no byte has come.
 
 Silence alone doesn't end one. A fetch may rightly wait longer than that for its turn, or for a slow read whose result a new session would throw away.
-The source can't judge alone either, since on a very slow link a receipt takes minutes. The node's tests now print all stacks at their first failed read.
+The source can't judge alone either, since on a very slow link a receipt takes minutes. For the same reason a store now notices a batch of small frames as it arrives, where only large frames counted.
+The node's tests now print all stacks at their first failed read.

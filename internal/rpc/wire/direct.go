@@ -42,7 +42,7 @@ const (
 	directSilence   = 20 * time.Second
 	// directIdle is how long a client keeps an unused connection. It is well within directSilence.
 	directIdle = 5 * time.Second
-	// A read of fullPacket bytes is more than a heartbeat, or than a way with a wrong MTU passes.
+	// Of one record, fullPacket bytes are more than a heartbeat, or than a way with a wrong MTU passes.
 	fullPacket, flowingEvery = 9 << 10, 100 * time.Millisecond
 	// writeSize is what one system call sends. It stays in a core's cache meanwhile.
 	writeSize = 288 << 10
@@ -55,6 +55,7 @@ type records struct {
 	extended time.Time // when the read deadline last moved
 	flowing  func()    // unless nil, Direct.Flowing
 	flowed   time.Time // when that was last called
+	arrived  int       // bytes of this record, which may be read a small frame at a time
 
 	writing sync.Mutex
 	out     *bufio.Writer // joins small buffers into one TLS record
@@ -71,7 +72,8 @@ func (r *records) Read(p []byte) (int, error) {
 		_ = r.conn.SetReadDeadline(now.Add(directSilence)) // A closed connection fails below.
 	}
 	n, err := r.conn.Read(p)
-	if r.flowing != nil && n >= fullPacket && time.Since(r.flowed) > flowingEvery {
+	r.arrived += n
+	if r.flowing != nil && r.arrived >= fullPacket && time.Since(r.flowed) > flowingEvery {
 		r.flowed = time.Now()
 		r.flowing()
 	}
@@ -81,6 +83,7 @@ func (r *records) Read(p []byte) (int, error) {
 // next returns the header of the next record that isn't a heartbeat. The caller must read its body.
 func (r *records) next() (kind byte, length int, err error) {
 	for {
+		r.arrived = 0
 		if _, err := io.ReadFull(r, r.header[:]); err != nil {
 			return 0, 0, err
 		}
