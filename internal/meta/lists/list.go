@@ -218,7 +218,9 @@ func (l *readingList) lead(r *pb.PathReport, cursor int, extended bool, racers i
 	// On a list that nobody is extending, a view near the end needs the last segments.
 	lag := len(l.marks) - cursor
 	near := lag == 0 || lag < list.Reach && len(l.fronts) > 0
-	if stays := r.Front && r.List == l.id && lag < maxFrontLag; !extended && !stays && (!wanted || !near) {
+	// A front without the region asks the stores for each file. Once it is passed, packs bring those for far less.
+	passed := lag >= maxFrontLag || r.GivesWay && lag >= list.Strays
+	if stays := r.Front && r.List == l.id && !passed; !extended && !stays && (!wanted || !near) {
 		return false
 	}
 	l.fronts[r.View] = front{job: r.Job, user: r.User, lookAhead: r.LookAhead, planning: r.Planning, manner: mannerOf(r), expires: now.Add(leaseOf(r)), retraced: retraced}

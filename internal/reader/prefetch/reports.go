@@ -46,13 +46,12 @@ type reports struct {
 
 	taken  []uint64 // as in pb.ListPlace
 	taking bool     // it has a region to report
-	// givesWay says that since its last report it has asked a store for a hydrated file of a region that is left to others.
-	givesWay bool
 
 	// These are as in pb.PathReport.
 	regions  []uint64
 	skipped  uint32
 	parallel bool
+	givesWay bool
 }
 
 // coldShare is how much of its time a view has lately spent waiting for the source. The home node
@@ -120,8 +119,7 @@ func (f *Follower) Taken(dirs []tree.Ino) bool {
 	return slices.ContainsFunc(f.reports.taken, func(dir uint64) bool { return slices.Contains(dirs, tree.Ino(dir)) })
 }
 
-// GivesWay notes a wait for a hydrated file of such a region. Packs would bring those for far less, so a front's
-// next report is a follower's: it leads on only if it is well ahead of the others.
+// GivesWay notes a wait for a hydrated file of such a region.
 func (f *Follower) GivesWay() { f.reports.givesWay = f.reports.front }
 
 // Planned notes when a plan that the view takes has advanced, or with the zero time that it has ended.
@@ -145,9 +143,10 @@ func (f *Follower) Report(now time.Time) *pb.PathReport {
 	}
 	n := min(len(f.path), list.MaxPath)
 	r.sent, f.path = append([]block.ID{}, f.path[:n]...), slices.Delete(f.path, 0, n)
-	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front && !r.givesWay}
+	report := &pb.PathReport{List: f.list, Cursor: f.window.cursor, Path: block.PackIDs(r.sent), Cold: r.cold.most(now), Avoid: slices.Clone(f.avoid), Reading: f.reading(now), Front: r.front}
 	report.Skipped, report.Parallel, report.Planning = r.skipped, r.parallel, f.planning(now)
-	report.Regions, r.taking, r.givesWay = slices.Clone(r.regions), false, false
+	report.Regions, r.taking = slices.Clone(r.regions), false
+	report.GivesWay, r.givesWay = r.givesWay, false
 	r.slowness, report.FurtherLeases = f.slowness, uint32(f.slowness-1)
 	r.sentAt, r.offered, r.reading = now, len(f.path) == 0, report.Reading
 	return report

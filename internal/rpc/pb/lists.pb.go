@@ -113,6 +113,7 @@ type PathReport struct {
 	FurtherLeases uint32   `protobuf:"varint,16,opt,name=further_leases,json=furtherLeases,proto3" json:"further_leases,omitempty"` // how many more than one list.FrontLease it may be silent, since its site lags
 	Planning      bool     `protobuf:"varint,54,opt,name=planning,proto3" json:"planning,omitempty"`                                // its plan is landing blocks, and its job waits for the site meanwhile
 	Regions       []uint64 `protobuf:"varint,17,rep,packed,name=regions,proto3" json:"regions,omitempty"`                           // the last list.MaxRegions directories whose files it has set out to take into memory
+	GivesWay      bool     `protobuf:"varint,18,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`                // since its last report it has waited for a hydrated file of a region that is left to other fronts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +272,13 @@ func (x *PathReport) GetRegions() []uint64 {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *PathReport) GetGivesWay() bool {
+	if x != nil {
+		return x.GivesWay
+	}
+	return false
 }
 
 type ListPlace struct {
@@ -1089,7 +1097,7 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"\xd9\x03\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\"\xf6\x03\n" +
 	"\n" +
 	"PathReport\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x06R\x04view\x12\x10\n" +
@@ -1111,7 +1119,8 @@ const file_farsnap_v4_lists_proto_rawDesc = "" +
 	"\bsnapshot\x18\x0f \x01(\v2\x13.farsnap.v4.VersionR\bsnapshot\x12%\n" +
 	"\x0efurther_leases\x18\x10 \x01(\rR\rfurtherLeases\x12\x1a\n" +
 	"\bplanning\x186 \x01(\bR\bplanning\x12\x18\n" +
-	"\aregions\x18\x11 \x03(\x04R\aregions\"\xa9\x01\n" +
+	"\aregions\x18\x11 \x03(\x04R\aregions\x12\x1b\n" +
+	"\tgives_way\x18\x12 \x01(\bR\bgivesWay\"\xa9\x01\n" +
 	"\tListPlace\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\x06R\x04list\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x03R\x06cursor\x12\x14\n" +
