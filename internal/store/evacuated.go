@@ -251,7 +251,7 @@ func (e *evacuation) copiesState(l *layout) string {
 func (e *evacuation) keepAgain(ctx context.Context, l *layout, claim disk.Claim, last checkedClaim, quiet bool) (found checkedClaim, failure error) {
 	r, regrouping := l.roster, e.repair.regrouping(l)
 	k := newPlacer(e.site, r.site, claim.Lines())
-	k.repair, k.self, k.holder = true, e.name, e.address
+	k.repair, k.self, k.holder, k.selfChecked = true, e.name, e.address, quiet
 	var takes []bool // by the placer's numbers
 	restarting := map[int]*peer{}
 	mayShed := !r.retiring

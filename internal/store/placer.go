@@ -30,6 +30,7 @@ type placer struct {
 	repair       bool   // see pb.KeepRequest
 	self         string // the store that repairs
 	holder       string // its address
+	selfChecked  bool   // it has read its own copies, and had no doubts since
 	stores       []*pb.Member
 	ring         place.Ring
 	// revision is that of the site which lists those stores.
@@ -285,6 +286,8 @@ func (k *placer) call(parent context.Context, to target, ids []block.ID, trustin
 	store := to.store
 	if k.passesOver(store) {
 		return short, false, nil
+	} else if trusting && k.selfChecked && k.stores[store].Name == k.self {
+		return short, true, nil
 	}
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
