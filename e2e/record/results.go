@@ -34,8 +34,8 @@ func (s *site) keepSharingResults(ctx context.Context, rng *rand.Rand) {
 		dir := home + "/results"
 		for i := 0; i < 2 && sleep(ctx, upTo(rng, 2)); i++ {
 			var jobs sync.WaitGroup
-			for _, w := range s.workers {
-				v, other := s.resultsView(rng, l, dir), s.someView(rng, l)
+			for k, w := range s.workers {
+				v, other := s.resultsView(rng, l, dir, n+i+k), s.someView(rng, l)
 				v.worker, other.worker = w, w
 				if jobs.Go(func() { s.open(v) }); l != nil {
 					jobs.Go(func() { s.open(other) })
@@ -50,12 +50,13 @@ func (s *site) keepSharingResults(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-func (s *site) resultsView(rng *rand.Rand, l *lease, dir string) view {
+// resultsView takes the kinds of job in turn, so that a short run has them all.
+func (s *site) resultsView(rng *rand.Rand, l *lease, dir string, turn int) view {
 	v, i := s.someView(rng, l), rng.IntN(len(places))
 	v.mount, v.Whole, v.Pause = false, false, upTo(rng, 3)
 	v.Results, v.Hides, v.ResultsDir = places[i].path, places[i].hides, dir
 	v.flags = append(v.flags, "--results", v.Results+"="+dir)
-	switch rng.IntN(4) {
+	switch turn % 4 {
 	case 0:
 		if v.Writable = i < 2; v.Writable {
 			v.flags = append(v.flags, "--writable")
@@ -64,6 +65,9 @@ func (s *site) resultsView(rng *rand.Rand, l *lease, dir string) view {
 		v.Load, v.flags = s.crowd > 0, append(v.flags, "--look-ahead")
 	case 2:
 		v.inputs, v.Way = fmt.Sprint(filepath.Dir(dir), "/inputs", v.Seed), pick(rng, []string{"", "direct", "mapped"})
+		for i := 0; i < 3 && s.crowd > 0; i++ { // Other jobs have these in the kernel's cache.
+			v.strict, v.Pieces = true, append(v.Pieces, event{Path: module(rng.IntN(modules)), Count: wholeFile})
+		}
 	}
 	return v
 }
