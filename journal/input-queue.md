@@ -10,7 +10,7 @@ are all as for any rule, and nothing new is saved. The sweep tells the leader tw
 
 - **The order** is that in which the inputs would end if their users had equal shares (`meta/keep/inputs.go`). So none ends later than it would then. Only cold bytes count, which a rule's first pass now learns from the stores.
 - **The link** has a share for them, whose weight follows the other busy shares, so that it is `inputs_percent` beside any of those.
-- **Room.** An input that doesn't fit waits while an earlier job of its user has a rule, and later ones pass it. Otherwise its job starts cold, and is told.
+- **Room.** An input that doesn't fit gets a plain `warm`, and a rule later if its job is still queued when there is room. One that is larger than the stores is passed over.
 
 | Not chosen | Why. Only equal shares were measured |
 |---|---|
@@ -25,6 +25,16 @@ are all as for any rule, and nothing new is saved. The sweep tells the leader tw
 Now the queue has 16 MiB under way, and what has come in the last second. That grows with the link, and costs an input that is passed about a second.
 
 The sweep first forgot a finished job's rule before its removal was done. A job that was refused in between took the lack of room for final.
+
+An input without room first waited for its user's earlier jobs to end, and one that could never have a rule started cold. Both broke scripts that e58bbfc4's manual allows. A job can wait for a later one,
+as with `sbatch --wait`, and both then stood until the time limit. And that release warmed any input that fitted in the stores, where a rule has 30% of them.
+
+| Not chosen | Why |
+|---|---|
+| Don't wait if the job was submitted by another | A server and its client can both come from a login node |
+| Wait only for jobs that haven't started | Such a job may itself wait for the nodes of the one that waits for this |
+
+So no hold waits for another job. The price is that of e58bbfc4: a user's inputs beyond their room can push each other out before their jobs start. The later rule fetches those again.
 
 ## Figures
 
@@ -56,7 +66,7 @@ An input of 200 MB also came whole through the kill of the leader and a cut of t
 
 - **A rule follows the head.** A job that names a live pin gets the head's files through the queue, and then a plain `warm` for whatever differs in its own snapshot. Those files are neither queued nor protected,
   and the head's versions of them cross in vain. Likewise a running job's file loses its protection when the source changes it.
-- **Rules have 40% of the stores, and a user three quarters of what is free.** A larger input was warmed before, and is now passed over.
+- **Rules have 40% of the stores, and a user three quarters of what is free.** A larger input is fetched in the link's lowest class, with no share of the link and no expected time.
 - **Slurm gives a held job no priority**, so among those a user's order is by nice value and then by id.
 - Inputs that overlap without being the same take their room twice.
 - An input that the source's disk limits, and not the link, leaves the rest of the share unused.

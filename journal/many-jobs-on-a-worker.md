@@ -35,4 +35,21 @@ The agent's CPU for each of 150 jobs, eight at a time, on six shared cores. What
 An earlier pair of 80 jobs gave 22 and 66, against 13 and 10. The changes weren't measured apart; in a profile before them, the look took 42% and the agent's own table 6%.
 Without the check for orphans, one in a namespace of its own kept its working directory: `reads/orphan-in-its-own-namespace-loses-the-view.sh`.
 
-**Still not level:** Slurm's steps, which end with their process and say nothing; writable jobs; jobs that leave a process; and views that an earlier agent made. Those take the look as before.
+## Told by Linux
+
+That left Slurm's steps, which end with their process and say nothing, and writable jobs.
+
+- **Any job's view** now loses its master first. If no process has a copy, Linux ends the connection, and there is nothing to look for or drain. If it lives after 500 ms, the look follows as before.
+  The connection is then ended through `fusectl`, whose file is opened beforehand, since the device's number can be given again. Where that can't be mounted, the look comes first.
+- **A writable `run`** is believed like any other, once its layer has gone. The layer's own hold on the view had counted as a user that said nothing.
+
+CPU of the agent and its helpers for each of 24 jobs, less what standing jobs cost meanwhile, on four cores of a machine with a load over 100. One run each, in ms:
+
+| | b2be9bfb, alone | Beside 200 | Now, alone | Beside 200 |
+|---|---|---|---|---|
+| `srun`, by the first change | 35 | 135 | 16 | 24 |
+| `run --writable`, by the second | 252 | 677 | 225 | 225 |
+| `run --writable=DIR`, likewise | 546 | 810 | 393 | 426 |
+| `run` | 62 | 56 | 52 | 54 |
+
+A job that leaves a process still takes the look, and its view ends half a second later. A layer's end still reads the agent's own table once, for its device.

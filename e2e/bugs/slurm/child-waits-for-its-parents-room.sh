@@ -1,6 +1,6 @@
 #!/bin/bash
-# No job stays held for ever, and an input that doesn't fit is passed over. A job whose input takes its user's room submits another
-# with an input of its own, and waits for that one. The child waits for the room, which only the parent's end frees. The control's child has a small input.
+# No job stays held for another's end. A job whose input takes its user's room submits another
+# with an input of its own, and waits for that one. The child must not wait for the room, which only the parent's end frees. The control's child has a small input.
 . "$(dirname "$0")/common.bash"
 . "$(dirname "$0")/../lib.sh"
 btrfs_source 300M

@@ -78,3 +78,24 @@ func TestAViewsEndFailsAllButAnIdleShell(t *testing.T) {
 	assert.Zero(t, finish())
 	assert.Equal(t, "dir/1", ok(t, exec.Command("cat", list)))
 }
+
+func TestAProcessThatOutlivesAKilledJobLosesItsViewWhole(t *testing.T) {
+	r := newRig(t, func(top string) { write(t, top+"/shard", 0o644, root, noise(1, 4<<20)) })
+	dir := emptyDir(t, root)
+	write(t, dir+"/leftover", 0o644, root, []byte(`exec <$FARSNAP_ROOT/shard >/dev/null 2>&1; cd `+dir+`; head -c 1; touch in
+		until [ -e go ] || [ ! -e leftover ]; do sleep 0.02; done
+		LC_ALL=C dd bs=3M count=1 of=/dev/null 2>saying; mv saying said`))
+	cmd := r.farsnap(root, "run", "--at", emptyDir(t, root), "--", "sh", "-c", "setsid -f sh $0/leftover; while [ -e $0/leftover ] && [ ! -e $0/go ]; do sleep 0.02; done", dir)
+	start(t, cmd)
+	awaitFile(t, dir+"/in")
+	require.NoError(t, cmd.Process.Kill())
+	require.Eventually(t, func() bool {
+		records, _ := filepath.Glob(r.config(t).Agent.Dir + "/views/*")
+		return len(records) == 0
+	}, soon, tick)
+	write(t, dir+"/go", 0o644, root, nil)
+	awaitFile(t, dir+"/said")
+	said := ok(t, exec.Command("cat", dir+"/said"))
+	assert.Contains(t, said, "not connected")
+	assert.Contains(t, said, "0+0 records in")
+}

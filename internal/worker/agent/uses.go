@@ -255,10 +255,10 @@ func (a *agent) attachIfAllowed(caller *local.Caller, u *use, tree, dir *os.File
 func (a *agent) endUse(m *mounted, u *use) {
 	a.mu.Lock()
 	at := slices.Index(m.Uses, u)
-	if at >= 0 && !u.deserted {
+	if at >= 0 && !u.deserted && !u.isHold() {
 		m.accounted = false
 	}
-	deserted := m.accounted && m.writer.job == ""
+	deserted := m.accounted
 	last := at >= 0 && len(m.Uses) == 1 && a.dropLocked(m)
 	if last {
 		a.ending.Add(1)
@@ -268,11 +268,12 @@ func (a *agent) endUse(m *mounted, u *use) {
 		m.Uses = slices.Delete(m.Uses, at, at+1)
 	}
 	a.mu.Unlock()
-	if last && deserted {
-		m.unmountDeserted()
-		m.release()
-	} else if last {
-		m.unmount()
+	if last {
+		if layered, _ := a.layers.Over(m.id); deserted && layered == "" {
+			m.unmountDeserted()
+		} else {
+			m.unmountEnded()
+		}
 		m.release()
 	} else if at >= 0 {
 		if err := a.save(m); err != nil && !errors.Is(err, errViewEnded) {

@@ -231,6 +231,25 @@ func (m *mounted) unmountDeserted() {
 	}
 }
 
+// unmountEnded follows the last use. It searches the machine for a job's processes only if Linux shows that some are left.
+func (m *mounted) unmountEnded() {
+	if m.public || m.fs.Live().Err() != nil {
+		m.unmount()
+		return
+	}
+	abort, err := mounts.OpenAbort(m.master, m.device)
+	if err != nil {
+		slog.Debug("a view's end takes a search of the machine", "view", m.id, "error", err)
+		m.unmount()
+		return
+	}
+	defer abort.Close()
+	warnOfDrain(m.id, m.fs.DrainIfUsed(func() error { return mounts.DetachMaster(m.master, m.device) }))
+	if _, err := abort.WriteString("1"); err != nil {
+		slog.Warn("can't end a view that a process still has", "view", m.id, "error", err)
+	}
+}
+
 func (m *mounted) unmountWith(survey *fusefs.Survey) {
 	if m.fs != nil && m.fs.Live().Err() == nil {
 		warnOfDrain(m.id, m.fs.Drain(survey, m.public))

@@ -156,14 +156,15 @@ func Warm(ctx context.Context, cfg *config.Config, order *pb.WarmOrder, targets 
 }
 
 // WarmAs warms paths with a user's permissions, and needs no agent. A bad path is an error, but doesn't stop the others.
-func WarmAs(ctx context.Context, cfg *config.Config, user *local.Caller, pin string, paths []string) error {
+func WarmAs(ctx context.Context, cfg *config.Config, user *local.Caller, pin string, paths []string, progress func(warm.Report)) error {
 	order := &pb.WarmOrder{Verb: pb.WarmVerb_WARM_VERB_WARM, Pin: pin}
 	targets, err := listOf(order.Verb, paths)
 	if err != nil {
 		return err
 	}
 	defer targets.Close()
-	report, err := warmHere(ctx, cfg, user, order, targets, func(warm.Report) {})
+	report, err := warmHere(ctx, cfg, user, order, targets, progress)
+	progress(report)
 	return cmp.Or(err, report.Err())
 }
 

@@ -22,6 +22,8 @@ const (
 	quietTime = 100 * time.Millisecond
 	// drainTime bounds the wait for readers to go quiet, since a program can try again for ever.
 	drainTime = 1500 * time.Millisecond
+	// partingTime is how long the last processes of a job that has ended may take to exit.
+	partingTime = 500 * time.Millisecond
 	// dropsAtOnce is how many files' pages are dropped together. Each may wait for a reader that tries again.
 	dropsAtOnce = 256
 )
@@ -51,6 +53,20 @@ func (f *FS) Drain(survey *Survey, public bool) error {
 		time.Sleep(quietTime)
 	}
 	return err
+}
+
+// DrainIfUsed is Drain for a job's mount, of which detach removes the last that the agent has. If no process has
+// one either, Linux then ends the connection, which spares a search whose cost grows with all other jobs.
+func (f *FS) DrainIfUsed(detach func() error) error {
+	f.end()
+	f.endLoader()
+	err := detach()
+	select {
+	case <-f.served:
+		return err
+	case <-time.After(partingTime):
+		return errors.Join(err, f.Drain(NewSurvey(), false))
+	}
 }
 
 // users returns the namespaces whose processes may be using the mount.

@@ -110,14 +110,16 @@ type FS struct {
 	loader         atomic.Pointer[Loader]
 	reader         atomic.Uint32 // the thread of the latest read
 
-	live context.Context // ends with the mount
-	end  context.CancelFunc
+	live   context.Context // ends with the mount
+	end    context.CancelFunc
+	served chan struct{} // closed when Serve returns
 }
 
 // New returns the file system of a view of snapshot.
 func New(v View, snapshot tree.Snapshot, entries *Entries) *FS {
 	f := &FS{view: v, root: v.Root(), snapshot: snapshot, entries: entries.forMount(), report: func(Failure) {}, overlays: func(int) []uint64 { return nil }}
 	f.Share(NewLoad(0))
+	f.served = make(chan struct{})
 	f.live, f.end = context.WithCancel(context.Background())
 	return f
 }

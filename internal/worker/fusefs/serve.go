@@ -46,6 +46,7 @@ type server struct {
 // Serve answers the requests of a mount until that ends. The mount may be new, or
 // one that another process was serving.
 func (f *FS) Serve(device *os.File) {
+	defer close(f.served)
 	if f.ledger != nil {
 		defer f.ledger.close()
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -93,11 +94,50 @@ func Destroy(path, view string) error {
 }
 
 // DestroyMaster is Destroy for a view, with that device number, of which this namespace has no copy.
-func DestroyMaster(path string, device uint64) (err error) {
+func DestroyMaster(path string, device uint64) error {
+	return unmountMaster(path, device, unix.MNT_FORCE|unix.MNT_DETACH)
+}
+
+// DetachMaster is DestroyMaster, but the view lives on if a process has a copy.
+func DetachMaster(path string, device uint64) error {
+	return unmountMaster(path, device, unix.MNT_DETACH)
+}
+
+func unmountMaster(path string, device uint64, flags int) (err error) {
 	if spot := spotAt(path); spot.IsMountTop && spot.Device == device {
-		err = unmountAt(path, spot.Mount, unix.MNT_FORCE|unix.MNT_DETACH)
+		err = unmountAt(path, spot.Mount, flags)
 	}
 	return errors.Join(err, removeMaster(path))
+}
+
+// controls is a mount of fusectl that is in no namespace.
+var controls = sync.OnceValues(func() (int, error) {
+	config, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(config)
+	if err := unix.FsconfigCreate(config); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
+})
+
+// OpenAbort returns a file to which any write ends the view with that master and device, even once it
+// has no mount here. It does nothing to a later one that gets the number.
+func OpenAbort(path string, device uint64) (*os.File, error) {
+	dir, err := controls()
+	if err != nil {
+		return nil, fmt.Errorf("mount fusectl: %w", err)
+	}
+	fd, err := unix.Openat(dir, fmt.Sprint(unix.Minor(device), "/abort"), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("open the view in fusectl", err)
+	} else if DeviceAt(path) != device {
+		unix.Close(fd)
+		return nil, errors.New("the view's master has gone")
+	}
+	return os.NewFile(uintptr(fd), "abort"), nil
 }
 
 // removeMaster also takes the master out of the namespaces that were copied from ours.

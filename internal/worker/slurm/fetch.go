@@ -18,6 +18,7 @@ import (
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/agent"
 	"farsnap/internal/worker/local"
+	"farsnap/internal/worker/warm"
 )
 
 // The sweep makes a rule of each waiting job's inputs, and tells the leading catalog node which rules jobs
@@ -37,8 +38,9 @@ const (
 
 // These are for a job's Comment, which all users can read.
 var (
-	errCold  = errors.New("not all that --farsnap-warm names could be warmed; `farsnap warm` with those paths says why")
-	errUnfit = errors.New("what --farsnap-warm names doesn't fit in the room that the stores have for you, so it was passed over; see `farsnap keep --list`")
+	errCold     = errors.New("not all that --farsnap-warm names could be warmed; `farsnap warm` with those paths says why")
+	errUnfit    = errors.New("what --farsnap-warm names doesn't fit in the room that the stores keep for you, so it was fetched and may be evicted; see `farsnap keep --list`")
+	errTooLarge = errors.New("what --farsnap-warm names doesn't fit in the stores, so it was passed over; have the job use `farsnap order`")
 )
 
 // line is the jobs that wait for their inputs. tender.mu guards it.
@@ -133,69 +135,108 @@ func (t *tender) hear(ctx context.Context, job *tended, hurry bool) (report *pb.
 	return report, snapshot, ctx.Err()
 }
 
-// warm returns once the job's inputs are hydrated, or can't be. It fails only if the job can't be told that.
-func (t *tender) warm(ctx context.Context, job *tended) error {
+// warm returns once the job's inputs are hydrated, or can't be. It never waits for room, since the job that has that may be waiting for this one.
+// It reports whether they have found none, and fails only if the job can't be told the outcome.
+func (t *tender) warm(ctx context.Context, job *tended) (unprotected bool, _ error) {
 	gids, failure := groupsOf(ctx, job.uid)
 	if failure == nil {
 		text := job.env[warmVariable]
-		user, paths := &local.Caller{UID: job.uid, GIDs: gids}, strings.Split(text[:min(len(text), maxInputBytes)], "\n")
-		failure = t.fetch(ctx, job, user, paths)
+		job.user, job.paths = &local.Caller{UID: job.uid, GIDs: gids}, strings.Split(text[:min(len(text), maxInputBytes)], "\n")
+		if job.env[freshVariable] != "" {
+			job.turn <- t.admissions.join(job)
+		}
+		failure = t.fetch(ctx, job)
 		// A rule has the newest snapshot's files. The job will make any other pin on that.
-		if pin := submissionOf(job.env).name; pin != "" && !errors.Is(failure, errUnfit) {
-			if state, _ := t.site.Control().Find(ctx, &pb.FindRequest{Name: pin, Uid: job.uid}); state.GetLive() {
-				failure = t.warms.join(job).take(ctx, func() error { return agent.WarmAs(ctx, t.cfg, user, pin, paths) })
-			}
+		pin := t.livePinOf(ctx, job)
+		if unprotected = errors.Is(failure, errUnfit); unprotected || pin != "" {
+			failure = t.warms.join(job).take(ctx, func() error { return t.warmPlainly(ctx, job, pin) })
 		}
 	}
 	switch {
 	case ctx.Err() != nil:
-		return ctx.Err()
+		return false, ctx.Err()
+	case failure == nil && unprotected:
+		return true, job.conclude(ctx, errUnfit.Error(), "")
 	case failure == nil:
-		return job.conclude(ctx, "", "")
+		return false, job.conclude(ctx, "", "")
 	}
 	slog.Warn("not all of a job's inputs could be warmed", "job", job.leader, "error", failure)
-	if errors.Is(failure, errUnfit) {
-		return job.conclude(ctx, errUnfit.Error(), coldMark)
+	if errors.Is(failure, errTooLarge) {
+		return false, job.conclude(ctx, errTooLarge.Error(), coldMark)
 	}
-	return job.conclude(ctx, "", coldMark) // The job can fetch for itself.
+	return false, job.conclude(ctx, "", coldMark) // The job can fetch for itself.
 }
 
-// fetch gets the job a rule, and waits until that is kept.
-func (t *tender) fetch(ctx context.Context, job *tended, user *local.Caller, paths []string) error {
-	if job.env[freshVariable] != "" {
-		job.turn <- t.admissions.join(job)
+// livePinOf returns the name that the job was submitted with, if that has a pin.
+func (t *tender) livePinOf(ctx context.Context, job *tended) string {
+	if pin := submissionOf(job.env).name; pin != "" {
+		if state, _ := t.site.Control().Find(ctx, &pb.FindRequest{Name: pin, Uid: job.uid}); state.GetLive() {
+			return pin
+		}
 	}
-	defer t.mu.Update(func() { delete(t.line.jobs, job) })
-	for {
-		var rule *madeRule
-		var err error
-		select {
-		case turn := <-job.turn:
-			err = turn.take(ctx, func() (err error) {
-				rule, err = t.admit(ctx, job, user, paths)
-				return err
-			})
-		case <-ctx.Done():
-			return ctx.Err()
+	return ""
+}
+
+// warmPlainly does what `farsnap warm` would, but gives up on what would push out its own start.
+func (t *tender) warmPlainly(life context.Context, job *tended, pin string) error {
+	ctx, stop := context.WithCancelCause(life)
+	defer stop(nil)
+	toldAt := time.Now()
+	err := agent.WarmAs(ctx, t.cfg, job.user, pin, job.paths, func(r warm.Report) {
+		if r.ExceedsStores {
+			stop(errTooLarge)
+		} else if time.Since(toldAt) >= tellInterval {
+			toldAt = time.Now()
+			job.sayWhy(life, plainProgressOf(r))
 		}
-		if err == nil {
-			return cmp.Or(t.awaitKept(ctx, job), rule.lack)
-		}
+	})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func plainProgressOf(r warm.Report) string {
+	if !r.Counted || r.Bytes == 0 {
+		return "fetching its inputs outside the queue"
+	}
+	return fmt.Sprintf("inputs %d%% fetched, outside the queue", int(100*float64(r.DoneBytes)/float64(r.Bytes)))
+}
+
+// protectLater gets a job that is still queued a rule, if earlier jobs of its user free the room.
+func (t *tender) protectLater(ctx context.Context, job *tended) {
+	for err := errUnfit; errors.Is(err, errUnfit); {
 		waits := false
 		t.mu.Update(func() {
-			delete(t.line.jobs, job)
-			waits = errors.Is(err, errUnfit) && t.line.roomMayCome(job)
+			waits = t.line.roomMayCome(job)
 			job.noRoom = waits
 		})
 		if !waits {
-			return err
+			return
+		} else if err = t.fetch(ctx, job); err == nil {
+			_ = job.conclude(ctx, "", "") // The job may have started.
 		}
-		job.sayWhy(ctx, "its inputs wait for the room that those of your earlier jobs take")
 	}
 }
 
+// fetch gets the job a rule in its next turn, and waits until that is kept.
+func (t *tender) fetch(ctx context.Context, job *tended) (err error) {
+	defer t.mu.Update(func() { delete(t.line.jobs, job) })
+	var rule *madeRule
+	select {
+	case turn := <-job.turn:
+		err = turn.take(ctx, func() (err error) {
+			rule, err = t.admit(ctx, job)
+			return err
+		})
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(t.awaitKept(ctx, job), rule.lack)
+}
+
 // admit makes the job's rule, unless another job's will do. The leader hears first that a job waits for it.
-func (t *tender) admit(ctx context.Context, job *tended, user *local.Caller, paths []string) (rule *madeRule, _ error) {
+func (t *tender) admit(ctx context.Context, job *tended) (rule *madeRule, _ error) {
 	key := job.input.RuleKey()
 	t.mu.Update(func() {
 		t.line.jobs[job], rule = true, t.line.rules[key]
@@ -205,7 +246,7 @@ func (t *tender) admit(ctx context.Context, job *tended, user *local.Caller, pat
 	if err != nil || heard != nil && rule.servesIn(snapshot) {
 		return rule, err
 	}
-	report, err := agent.KeepAs(ctx, t.cfg, user, job.input.Name, paths)
+	report, err := agent.KeepAs(ctx, t.cfg, job.user, job.input.Name, job.paths)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, fmt.Errorf("%w: %w", errUnfit, err)
 	} else if err != nil {

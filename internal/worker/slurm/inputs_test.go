@@ -14,13 +14,6 @@ func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
 		return
 	}
 	r := newRig(t, "")
-	isCold := func(path string) bool {
-		var estimate struct {
-			Missing int64 `json:"missing_bytes"`
-		}
-		r.RunJSON(&estimate, "worker-0", "estimate", path)
-		return estimate.Missing > 0
-	}
 	ok(t, r.as(t, root, "farsnap", "warm", "version"))
 	require.NoError(t, r.Kill("source"))
 	first := r.submit(t, "#SBATCH --hold --farsnap-warm=cold\n#SBATCH --farsnap-warm="+r.at+"/project\necho ran")
@@ -44,12 +37,20 @@ func TestAHeldJobStartsOnceItsInputsAreWarm(t *testing.T) {
 	first.awaitLines("ran")
 	closed.awaitState("COMPLETED")
 	assert.Contains(t, closed.log(), "not all that --farsnap-warm names")
-	assert.Equal(t, []bool{false, false, true}, []bool{isCold("cold"), isCold("project"), isCold("private")})
+	assert.Equal(t, []bool{false, false, true}, []bool{r.isCold("cold"), r.isCold("project"), r.isCold("private")})
 	await(t, "the last warm", func() bool {
 		return strings.Contains(ok(t, r.as(t, root, "scontrol", "show", "job", stopped.id)), "farsnap:warmed")
 	})
 	assert.Contains(t, ok(t, r.as(t, root, "scontrol", "show", "job", stopped.id)), "JobHeldAdmin")
 	refused(t, r.as(t, alice, "srun", "--farsnap-warm=cold", "true"), "only for sbatch")
+}
+
+func (r *rig) isCold(path string) bool {
+	var estimate struct {
+		Missing int64 `json:"missing_bytes"`
+	}
+	r.RunJSON(&estimate, "worker-0", "estimate", path)
+	return estimate.Missing > 0
 }
 
 // awaitStatus ignores the exit status, which only says that there is a problem.
@@ -65,7 +66,7 @@ func TestInputsHaveTheirRoomUntilTheirJobsEnd(t *testing.T) {
 		return
 	}
 	r := newRigWithLifetime(t, smallStore, time.Hour)
-	for name, megabytes := range map[string]int{"a": 12, "b": 12, "huge": 40} {
+	for name, megabytes := range map[string]int{"a": 12, "b": 12, "large": 30, "huge": 40} {
 		write(t, r.sources+"/next/"+name, strings.Repeat(name[:1], megabytes*1_000_000))
 	}
 	old := r.snapshot(t)
@@ -76,25 +77,39 @@ func TestInputsHaveTheirRoomUntilTheirJobsEnd(t *testing.T) {
 		return r.submit(t, "echo ran; GATE", append(flags, "--hold", "--farsnap-warm="+input)...)
 	}
 
-	huge := submit("huge")
+	// Neither input can have a rule. The one that fits in the stores is fetched all the same.
+	large := submit("large")
+	large.awaitLines("ran")
+	large.awaitField("comment", "may be evicted")
+	assert.False(t, r.isCold("large"))
+	large.open()
+	huge := submit("huge", "--farsnap-warm=large")
 	huge.open()
 	huge.awaitState("COMPLETED")
-	assert.Contains(t, huge.log(), "doesn't fit in the room that the stores have for you")
+	assert.Contains(t, huge.log(), "doesn't fit in the stores")
+	ok(t, r.as(t, root, "farsnap", "evict", "huge", "large"))
 
-	first, alike, second, small := submit("a"), submit("a"), submit("b"), submit("version")
+	first, alike, small := submit("a"), submit("a"), submit("version")
 	for _, j := range []*job{first, alike, small} {
 		j.awaitLines("ran")
 	}
-	second.awaitField("comment", "wait for the room")
 	await(t, "one rule for each input", func() bool { return rules() == 2 })
 	r.stopSweep()
 	r.startSweep(t, "--held-for=0s")
+	second := submit("b", "--begin=now+1hour")
+	second.awaitField("admin_comment", "farsnap:warmed")
+	second.awaitField("comment", "may be evicted")
+	assert.NotContains(t, second.field("reason"), "Held", "it waits for no other job's end")
 	first.open()
 	first.awaitState("COMPLETED")
 	evicted, _ := r.as(t, root, "farsnap", "evict", "a").CombinedOutput()
 	assert.Contains(t, string(evicted), "evicted 0 B")
-	second.awaitState("PENDING")
+	assert.Equal(t, 2, rules())
 	alike.open()
+	await(t, "a rule for the job that is still queued", func() bool { return !strings.Contains(second.field("comment"), "farsnap") })
+	evicted, _ = r.as(t, root, "farsnap", "evict", "b").CombinedOutput()
+	assert.Contains(t, string(evicted), "evicted 0 B")
+	ok(t, r.as(t, alice, "scontrol", "update", "JobId="+second.id, "StartTime=now"))
 	second.awaitLines("ran")
 	second.open()
 	small.open()

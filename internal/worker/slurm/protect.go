@@ -109,8 +109,7 @@ type room struct {
 
 func (l *line) roomOf(uid uint32) room { return room{l.listed, l.freed[uid]} }
 
-// roomMayCome reports whether a job that has found none should wait: for the rule of an earlier job of its
-// user to end. A job can depend only on earlier ones, so no two wait for each other.
+// roomMayCome reports whether a job that has found none should try again, when the rule of an earlier job of its user has ended.
 func (l *line) roomMayCome(job *tended) bool {
 	own := job.input.RuleKey()
 	for key, rule := range l.rules {

@@ -16,6 +16,7 @@ import (
 	"farsnap/internal/base/monitor"
 	"farsnap/internal/rpc/pb"
 	"farsnap/internal/rpc/site"
+	"farsnap/internal/worker/local"
 )
 
 // The sweep gets a waiting job what it has asked for, a fresh snapshot and then its inputs, and lifts
@@ -37,7 +38,7 @@ type tender struct {
 	heldFor  time.Duration // see SweepOptions
 	commands *semaphore.Weighted
 	running  sync.WaitGroup
-	// A user's rules are made one after another, so that their first job gets room first. So are their warms of older snapshots, to bound the sweep's memory.
+	// A user's rules are made one after another, so that their first job gets room first. So are their warms without a rule, to bound the sweep's memory.
 	admissions, warms turns
 
 	mu      monitor.Monitor
@@ -54,6 +55,9 @@ type tended struct {
 	input    *pb.Input // nil if it names none
 	commands *semaphore.Weighted
 	said     string // what its Comment says that it waits for, if anything
+	// warm sets these.
+	user  *local.Caller
+	paths []string
 
 	// tender.mu guards the rest.
 	listed    queued             // a record that waits, if it has one
@@ -195,7 +199,7 @@ func (t *tender) takeUpLocked(ctx context.Context, job *tended) {
 	})
 }
 
-// serve fails only if Slurm's commands do. It marks the job last, so that a sweep which dies leaves none held.
+// serve fails only if Slurm's commands do. It marks the job after its release, so that a sweep which dies leaves none held.
 func (t *tender) serve(ctx context.Context, job *tended) error {
 	var marks string
 	err := job.do(ctx, func(id string) (err error) {
@@ -205,10 +209,11 @@ func (t *tender) serve(ctx context.Context, job *tended) error {
 	if err != nil || strings.Contains(marks, warmedMark) || strings.Contains(marks, tendedMark) {
 		return err
 	}
-	done := tendedMark
+	done, unprotected := tendedMark, false
 	mayRun, err := t.freshen(ctx, job, marks)
 	if err == nil && mayRun && job.input != nil {
-		done, err = warmedMark, t.warm(ctx, job)
+		done = warmedMark
+		unprotected, err = t.warm(ctx, job)
 	}
 	if err == nil && job.env[unheldVariable] == "" {
 		err = job.release(ctx)
@@ -216,7 +221,10 @@ func (t *tender) serve(ctx context.Context, job *tended) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sweepTimeout) // The job may have started by now.
+	marking, cancel := context.WithTimeout(context.WithoutCancel(ctx), sweepTimeout) // The job may have started by now.
 	defer cancel()
-	return job.mark(ctx, done)
+	if err = job.mark(marking, done); err == nil && unprotected {
+		t.protectLater(ctx, job)
+	}
+	return err
 }
