@@ -104,7 +104,7 @@ func TestInputsHaveTheirRoomUntilTheirJobsEnd(t *testing.T) {
 	first.awaitState("COMPLETED")
 	evicted, _ := r.as(t, root, "farsnap", "evict", "a").CombinedOutput()
 	assert.Contains(t, string(evicted), "evicted 0 B")
-	assert.Equal(t, 2, rules())
+	await(t, "the rule that the other job still needs", func() bool { return rules() == 2 })
 	alike.open()
 	await(t, "a rule for the job that is still queued", func() bool { return !strings.Contains(second.field("comment"), "farsnap") })
 	evicted, _ = r.as(t, root, "farsnap", "evict", "b").CombinedOutput()
