@@ -45,10 +45,6 @@ const (
 	agedStreamWeight = 25
 )
 
-// When streams and waited reads both queue, running jobs fill the link. Whole jobs wait for look-ahead, and each that has started
-// would slow the start of the next. So look-ahead then borrows this weight from large waited reads, and the other floors stay.
-const lentWeight = 32
-
 // On a slow link those floors would be a block in many seconds. So below fastLink, in bytes a second, the
 // weights of streams and background work rise as the rate falls, until streams have nearly look-ahead's.
 // The credit with which a share passes higher ones falls likewise.
@@ -153,20 +149,12 @@ func (s *Server) shareWeightLocked(sh share) float64 {
 	switch {
 	case sh == shareInputs:
 		return s.inputsWeightLocked()
-	case sh == shareLookAhead && s.lendsLocked():
-		return shareWeights[sh] + lentWeight
-	case sh == shareWaited && s.lendsLocked():
-		return shareWeights[sh] - lentWeight
 	case sh == shareStream && s.squeezed > longestStart:
 		return agedStreamWeight
 	case sh == shareStream || sh == shareBackground:
 		return shareWeights[sh] * max(s.slowness, 1)
 	}
 	return shareWeights[sh]
-}
-
-func (s *Server) lendsLocked() bool {
-	return s.busyLocked(shareLookAhead) && s.busyLocked(shareStream) && (s.busyLocked(shareWaited) || s.busyLocked(shareExpress))
 }
 
 // inputsWeightLocked gives the inputs their share, whichever others are busy. Streams always count, so that background work can't take the rest.
@@ -338,13 +326,8 @@ func (s *Server) enqueueLocked(r *request, flow *fair.Flow[*request], now time.T
 
 func (s *Server) countWaitingLocked(sh share, change int) {
 	was := s.busyLocked(sh)
-	if s.waiting[sh] += change; was == s.busyLocked(sh) {
-		return
-	}
-	for _, relative := range []share{shareWaited, shareLookAhead, shareInputs} {
-		if s.busyLocked(relative) {
-			s.flow(relative) // This sets the weight.
-		}
+	if s.waiting[sh] += change; was != s.busyLocked(sh) && s.busyLocked(shareInputs) {
+		s.flow(shareInputs) // This sets the weight.
 	}
 }
 

@@ -72,7 +72,7 @@ func TestEveryClassKeepsItsFloor(t *testing.T) {
 		d.enqueueLocked(&request{class: pb.Class_CLASS_TREE, cost: block.MaxFrameSize}, d.flow(shareTree), time.Now())
 	}
 	d.take(200)
-	want := map[string]int{"background": 8, "ahead": 72, "look-ahead": 1800, "waited": 920, "small": 600, "tree": 600}
+	want := map[string]int{"background": 8, "ahead": 72, "look-ahead": 520, "waited": 2200, "small": 600, "tree": 600}
 	assert.InDeltaMapValues(t, want, d.take(4000), 2)
 }
 
@@ -120,16 +120,6 @@ func TestStartsThatNeverEndDoNotStarveStreams(t *testing.T) {
 	d.ageStreamsLocked(2*longestStart, fastLink)
 	d.ask(waited, "3:start", fileBlocks(noise, 3, 256<<20))
 	assert.Less(t, after(time.Second), 10, "the next burst has the link again")
-}
-
-func TestRunningJobsLeaveMostOfTheLinkToAStart(t *testing.T) {
-	d := newDesk(t)
-	d.ask(ahead, "1:stream", fileBlocks(noise, 1, 1<<30))
-	d.ask(waited, "1:loader", slices.Repeat(fileBlocks(noise, 2, block.Size), 4096))
-	d.ageStreamsLocked(2*longestStart, fastLink)
-	d.ask(lookAhead, "1:start", fileBlocks(noise, 3, 1<<30))
-	d.take(200)
-	assert.Greater(t, d.take(1000)["start"], 500)
 }
 
 func TestASlowLinkLeavesStreamsAndBackgroundWorkMore(t *testing.T) {
