@@ -1,6 +1,6 @@
 #!/bin/bash
 # Shows no known bug. An earlier release has evacuated one pin, and is killed while it evacuates another. Its site is upgraded by the changelog's
-# steps, and after each the daemons that are left must be refused by name. All must then read, and the earlier release must refuse the nodes' disks untouched.
+# steps, and after each the daemons that are left must be refused by name. All must then read, and the earlier release must refuse the worker's and the nodes' disks untouched.
 #   OLD='COMMIT...'    default: e58bbfc4. Each is built from the checkout's history
 #   BUILT=DIR          has farsnap-COMMIT, already built
 . "$(dirname "$0")/../lib.sh"
@@ -98,6 +98,15 @@ for pin in evacuated halfway; do reads $pin in || bug "with the source down, the
 reads halfway steady steady || bug "with the source down, hydrated files don't read"
 start source
 at w1 wait >/dev/null && reads head in || bug "the head doesn't read"
+
+must mount_at lasting w1 --pin head
+stop w1
+before=$(cat "$W"/var/w1/views/*.json)
+LIMIT=20 FARSNAP=$EARLIER names 'run the release that wrote it' at w1 agent || bug "the earlier agent doesn't refuse the record of a view"
+[ "$(cat "$W"/var/w1/views/*.json)" = "$before" ] || bug "the earlier agent has changed the record of a view"
+start w1
+[ "$(sums "$W/lasting/in")" = "$(cat "$W/head.sum")" ] || bug "a mount doesn't outlast the start of an earlier agent"
+must at w1 unmount "$W/lasting"
 
 stop "${NODES[@]}"
 for m in c1 s1; do
