@@ -34,6 +34,7 @@ Each file here records one design decision: the problem, the options with their 
 | [closed-folders-of-copies](closed-folders-of-copies.md) | A closed folder of copies guards them |
 | [nested-subvolumes-and-mounts](nested-subvolumes-and-mounts.md) | They give `EIO`, unless they are excluded |
 | [recheck-after-an-upgrade](recheck-after-an-upgrade.md) | An upgraded site compares its blocks with the source once |
+| [upgrades-to-v4](upgrades-to-v4.md) | What has changed on disk since e58bbfc4, and the upgrades from each release |
 | [going-backwards](going-backwards.md) | One guard, in the source, refuses an older snapshot |
 | [source-recovery](source-recovery.md) | What is held at a start stays until the destination has listed its pins |
 | [second-place](second-place.md) | The source refuses to run without a second place for its state |
