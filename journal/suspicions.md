@@ -86,5 +86,5 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 | Suspicion | State |
 |---|---|
 | A cold read stalls after a cut and a restart of the source | `TestALateDestinationsPinIsHeldAgain` timed out once in mid-tree, on starved cores with the race detector, while the site and the source looked well. Six runs on free cores took 11 to 16 s, and 25 more passed with five at once on three cores. It fits [a session without a sender](bugs/a-store-fetches-nothing-after-an-outage.md), which is fixed |
-| `source-machines/upgraded-place-ends-a-pause` fails in its set-up | Seen once. It uses cbeea918, whose protocol is now refused. Not traced |
+| `source-machines/upgraded-place-ends-a-pause` fails in its set-up | [The script's fault](all-scripts-again.md), and mended |
 | On OpenZFS 2.1, no snapshot is applied after both catalogs are wiped under an evacuated pin | `TestAnEvacuatedPinOutlivesBothCatalogs` failed once on a starved emulator. A second run was stopped after 400 s, in its last snapshot. Not traced |
