@@ -53,11 +53,11 @@ func (w *worker) Pin() *pb.Pin {
 	return &pb.Pin{Name: w.name, Owner: &pb.Owner{Uid: 1000}, Snapshot: &pb.Snapshot{Number: version.Number}}
 }
 
-func (w *worker) Ended() <-chan struct{}       { return w.ctx.Done() }
-func (w *worker) Waiting(lease.Wait) func()    { return func() {} }
-func (w *worker) Wrong() *lease.Wrong          { return nil }
+func (w *worker) Ended() <-chan struct{}               { return w.ctx.Done() }
+func (w *worker) Waiting(lease.Wait) func()            { return func() {} }
+func (w *worker) Wrong() *lease.Wrong                  { return nil }
 func (w *worker) LookIn(tree.Ino, string) *lease.Wrong { return nil }
-func (w *worker) Over(context.Context) bool    { return false }
+func (w *worker) Over(context.Context) bool            { return false }
 
 // run takes the benchmark's steps. A worker that fails is never ready.
 func (w *worker) run() {
