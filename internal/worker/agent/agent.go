@@ -178,6 +178,11 @@ func start(cfg *config.Config) (a *agent, err error) {
 	if a.dirLock, err = dirlock.Take("agent.dir", dir); err != nil {
 		return nil, err
 	}
+	brief, cancel := context.WithTimeout(context.Background(), restartTimeout)
+	defer cancel()
+	if err := checkSocketIsFree(brief, cfg); err != nil {
+		return nil, err
+	}
 	// Commands give a dead socket only a few seconds, but wait at this one however long the rest takes.
 	if Restarting(cfg) {
 		if err := a.listen(); err != nil {

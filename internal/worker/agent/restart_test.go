@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"farsnap/internal/base/config"
+	"farsnap/internal/rpc/pb"
 	"farsnap/internal/worker/local"
 )
 
@@ -43,4 +46,54 @@ func TestCommandsWaitForAnAgentThatIsStartingUntilItGivesUp(t *testing.T) {
 	require.NoError(t, slow.Close())
 	require.ErrorContains(t, <-ended, record)
 	assert.ErrorIs(t, CallPastRestart(t.Context(), cfg, nil), fs.ErrNotExist)
+}
+
+func TestACallOutlastsRestartsButNotACrashLoop(t *testing.T) {
+	for name, crashes := range map[string]bool{"the agent crashes": true, "the destination is silent": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg := &config.Config{Agent: &config.Agent{Socket: filepath.Join(t.TempDir(), "socket")}}
+			listen := func() {
+				listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = listener.Close() })
+			}
+			listen()
+			calls := 0
+			err := CallPastRestart(t.Context(), cfg, func(*Client) error {
+				if calls++; calls > maxRestarts+1 {
+					return nil
+				} else if crashes {
+					listen()
+				}
+				return ErrUnanswered
+			})
+			if crashes {
+				assert.ErrorIs(t, err, errCrashLoop)
+				assert.Equal(t, maxRestarts+1, calls)
+			} else {
+				assert.NoError(t, err)
+			}
+		})
+	}
+}
+
+type firstAgent struct{ pb.UnimplementedAgentServer }
+
+func (firstAgent) Status(context.Context, *pb.Empty) (*pb.AgentStatus, error) {
+	return &pb.AgentStatus{}, nil
+}
+
+func TestAnAgentWithAnotherDirectoryLeavesTheSocketToTheFirst(t *testing.T) {
+	cfg := &config.Config{Agent: &config.Agent{Dir: t.TempDir(), Socket: filepath.Join(t.TempDir(), "socket")}}
+	listener, err := local.Listen("unix", cfg.Agent.Socket, 0o666)
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterAgentServer(server, firstAgent{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	assert.ErrorContains(t, checkSocketIsFree(t.Context(), cfg), "another agent.dir")
+	server.Stop()
+	assert.NoError(t, checkSocketIsFree(t.Context(), cfg))
 }
