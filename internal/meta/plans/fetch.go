@@ -143,7 +143,7 @@ func (p *plan) hydrate(b batch) site.Outcome {
 	if b.needsRoom {
 		room := b.length + int64(len(b.ids))*frameCost
 		if !p.service.spare.take(p.ctx, room) {
-			p.Update(func() { b.order.blocks = b.order.blocks[:b.order.asked] })
+			p.Update(func() { b.order.blocks, b.order.cramped = b.order.blocks[:b.order.asked], true })
 			return site.Outcome{}
 		}
 		defer p.service.spare.landed(room)

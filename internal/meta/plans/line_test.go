@@ -176,6 +176,7 @@ func TestOnlyAProgramTakesRoomThatTheStoresCannotSpare(t *testing.T) {
 				v := r.view(alice, 1<<40)
 				v.request.Asker.Yields = c.yields
 				together(v)
+				assert.Equal(t, !c.comes, v.request.Known.Cramped)
 				if c.comes {
 					assert.Len(t, r.asked, c.files)
 				} else {

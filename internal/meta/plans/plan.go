@@ -53,6 +53,7 @@ type order struct {
 	landed  []int32 // as they came
 	out     int     // batches under way
 	queued  int     // those of them that wait for their turn
+	cramped bool    // as in pb.PlanState
 }
 
 type asker struct {
@@ -270,6 +271,6 @@ func (p *plan) tellLocked(a *asker, told int, takes bool) (state *pb.PlanState, 
 	}
 	return &pb.PlanState{
 		Lease: a.lease, Landings: p.landings, Told: int64(to), Spent: a.spent, Reserved: a.reserved,
-		Wanted: o.wanted(), Settled: to == o.asked && a.reserved == 0, Queued: o.queued > 0, Held: o.queued > 0 && o.queued == o.out,
+		Wanted: o.wanted(), Settled: to == o.asked && a.reserved == 0, Queued: o.queued > 0, Held: o.queued > 0 && o.queued == o.out, Cramped: o.cramped,
 	}, landed
 }

@@ -69,6 +69,9 @@ func (g *guessing) classIn(dir tree.Ino) pb.Class {
 }
 
 func (g *guessing) nearest(file missedFile) []block.ID {
+	if g.fills.starting.lacksRoom(file.dir) {
+		return nil
+	}
 	v := g.view
 	around := v.ancestors(file.dir)
 	g.Lock()

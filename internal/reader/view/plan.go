@@ -186,6 +186,9 @@ func (a *asking) hear(reply *pb.PlanReply) {
 		a.notePlanned(time.Now())
 	}
 	a.noteHeld(now.Held)
+	if now.Cramped && !was.Cramped {
+		a.starting.noteCramped(a.fill.Dir)
+	}
 	bought, _ := block.UnpackIDs(reply.Bought)
 	a.forecast.add(bought)
 	if landed, _ := block.UnpackIDs(reply.Landed); len(landed) > 0 {

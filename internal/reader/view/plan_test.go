@@ -89,3 +89,34 @@ func TestAPlanWaitsForTheLinkOnAnyNode(t *testing.T) {
 	readRange(opened, files)
 	assert.EqualValues(t, 1, v.Stats().ColdWaits)
 }
+
+func TestWhatAPlanHadNoRoomForDoesNotComeInParts(t *testing.T) {
+	t.Parallel()
+	r := &rig{t: t, source: t.TempDir()}
+	top := r.write("snapshot-1", "beside")
+	for _, class := range []string{"cats", "dogs"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(top, "set", class), 0o755))
+		for i := range 10 {
+			require.NoError(t, os.WriteFile(filepath.Join(top, "set", class, fmt.Sprint(i, ".jpg")), fmt.Append(nil, class, i), 0o644))
+		}
+	}
+	r.finish(top)
+	r.Lab = labtest.Up(t, lab.Options{Directory: &config.Directory{Follow: r.source + "/snapshot-*"}, Catalogs: 1, Stores: 1, Copies: 1})
+	r.site = r.Site()
+	var err error
+	r.leases, err = lease.NewManager(r.site, "")
+	require.NoError(t, err)
+	t.Cleanup(r.leases.Close)
+	v, err := r.tryOpen(view.NewHost(r.site, 64<<20), lease.Request{}, view.Options{LookAhead: true})
+	require.NoError(t, err)
+
+	cats, cat := r.find(v, "set", "cats").Ino, r.find(v, "set", "cats", "0.jpg").Ino
+	require.NotZero(t, v.GuessedBlocks(cat, cats))
+	require.False(t, v.Yields(cats))
+
+	v.NoteCramped(r.find(v, "set").Ino)
+	v.NoteCramped(r.find(v, "set", "dogs").Ino)
+	assert.Zero(t, v.GuessedBlocks(cat, cats))
+	assert.True(t, v.Yields(cats), "a small part needs room too, even at the job's start")
+	assert.False(t, v.Yields(r.find(v, "sub").Ino))
+}

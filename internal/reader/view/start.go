@@ -2,7 +2,9 @@ package view
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"farsnap/internal/model/tree"
@@ -13,6 +15,7 @@ import (
 type starting struct {
 	view    *View
 	loading *loading
+	cramped atomic.Uint64 // the last subtree whose plan found no room in the stores, which shows that it is data
 
 	mu      sync.Mutex
 	start   prefetch.Start
@@ -30,9 +33,23 @@ func (s *starting) reading(_ context.Context, e readEvent) readEvent {
 	return e
 }
 
+func (s *starting) noteCramped(dir tree.Ino) {
+	if !s.lacksRoom(dir) {
+		s.cramped.Store(uint64(dir))
+	}
+}
+
+// lacksRoom reports whether a directory is in that subtree, which mustn't come bit by bit instead.
+func (s *starting) lacksRoom(dir tree.Ino) bool {
+	cramped := tree.Ino(s.cramped.Load())
+	return cramped != 0 && slices.Contains(s.view.ancestors(dir), cramped)
+}
+
 // yields is selection.Fill.Yields for a directory.
 func (s *starting) yields(dir tree.Ino) bool {
-	if !s.over() || s.loading.lasts(time.Now()) {
+	if s.lacksRoom(dir) {
+		return true
+	} else if !s.over() || s.loading.lasts(time.Now()) {
 		return false
 	}
 	s.mu.Lock()

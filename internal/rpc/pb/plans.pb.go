@@ -345,6 +345,7 @@ type PlanState struct {
 	Settled       bool                   `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`   // all that has been bought of its order has landed, and it has heard so
 	Queued        bool                   `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`     // some batches of its order wait for their turn among the plans
 	Held          bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`         // all of them do
+	Cramped       bool                   `protobuf:"varint,10,opt,name=cramped,proto3" json:"cramped,omitempty"`  // its order has ended early, since the stores can't spare the room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *PlanState) GetQueued() bool {
 func (x *PlanState) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *PlanState) GetCramped() bool {
+	if x != nil {
+		return x.Cramped
 	}
 	return false
 }
@@ -877,7 +885,7 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\x04wish\x18\x02 \x01(\v2\x14.farsnap.v4.PlanWishR\x04wish\x12+\n" +
 	"\x05known\x18\x03 \x01(\v2\x15.farsnap.v4.PlanStateR\x05known\x12\x14\n" +
 	"\x05grant\x18\x04 \x01(\x03R\x05grant\x12\x14\n" +
-	"\x05takes\x18\x05 \x01(\bR\x05takes\"\xe1\x01\n" +
+	"\x05takes\x18\x05 \x01(\bR\x05takes\"\xfb\x01\n" +
 	"\tPlanState\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x1a\n" +
 	"\blandings\x18\x02 \x01(\x03R\blandings\x12\x12\n" +
@@ -887,7 +895,9 @@ const file_farsnap_v4_plans_proto_rawDesc = "" +
 	"\x06wanted\x18\x06 \x01(\x03R\x06wanted\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12\x16\n" +
 	"\x06queued\x18\b \x01(\bR\x06queued\x12\x12\n" +
-	"\x04held\x18\t \x01(\bR\x04held\"h\n" +
+	"\x04held\x18\t \x01(\bR\x04held\x12\x18\n" +
+	"\acramped\x18\n" +
+	" \x01(\bR\acramped\"h\n" +
 	"\tPlanReply\x12+\n" +
 	"\x05state\x18\x01 \x01(\v2\x15.farsnap.v4.PlanStateR\x05state\x12\x16\n" +
 	"\x06bought\x18\x02 \x01(\fR\x06bought\x12\x16\n" +
