@@ -186,6 +186,13 @@ Each of these failed once, at a load of about 300. None failed again on starved 
   beside 1,400 processes, and the pin's end 6 ms. The order is right, since a pin should outlast its view's readers, and no time is promised. So the test's limit was wrong, and is now two minutes.
   A pin that leaks still fails it, as pins last a day there.
 
+A tester who wrote neither change reviewed both.
+
+- **The search's test is as strict on its subject, and stricter on a single wait.** With the wake-up after a first search removed, it failed. The old one also failed on any pause of about 0.75 s after each search.
+  The new pair sees that only if the pause comes from `restsAfterSearch`. Elsewhere a delay of many seconds for each read would pass.
+- **`awaitNothing` is looser in time alone**, for all 12 of its calls. Its condition is unchanged. No timer of between 20 s and two minutes ends a view or a pin in those tests, so nothing can cover for a missed end.
+  The minute of `idleGrace` begins only at a shell's idle limit. An end that has become slow, up to two minutes, now passes.
+
 ## A record under `-race` that broke `no-stall`
 
 One such run on saturated cores broke it 16 times, with stalls of up to 21 s. Its files are gone, so CI's record (seed 7) was run again with a `-race` build.

@@ -47,6 +47,10 @@ The first sitting's hosts took 4.0 and 4.7 s with 80 MiB, of which up to 2.5 wer
 **The window that waits widen was kept.** These single runs can't tell it from a fixed 256 MiB. But it replaces two guesses, a wider window for the first wave and a bound on a crowd's bytes under way, and a view without cores takes no more than before.
 The trial still had those two. It also widened a lone follower's window, which then wasted 134 MB on leaving its list and failed a test's bound of 100. So only a crowd of over eight does. [Its patch](the-first-through.patch) has all of these variants and the trace.
 
+A tester who didn't write this reviewed its tests. **They are as strict for the new rule as the old ones were for theirs, but the rule is wider.** A view in a large crowd may now have 256 MiB and 64 packs under way, where it had 64 MiB and 32.
+`TestACrowdHasFewerPacksUnderWay` checked only the bound that went. Each of six changes to the product failed a test: lifting the bound on packs, `maxWindow` or the cache's room, and widening
+without a crowd, after a wait that was given up, or before the limit binds. No test bounds what a whole crowd has under way, and none did before.
+
 ## What stands in the way
 
 Eight mounts need 54 CPU-s of a machine that has 3.2 cores to give, and the tunnels take a fifth of that. Followers idle while the region crosses, but all that they could do then is to look up twice the names that they need, which [preludes](overlap.md) did for under a second.
