@@ -23,18 +23,19 @@ All 1,222 scripts ran on b2be9bfb, 19 at once on ten cores that lost about 30% o
 
 `restarted-agent-overwrites-a-newer-result` held, but showed nothing: it ended at the refusal of its second job, before its trigger. It now releases the layer, and goes on.
 
-Then 1,162 ran on 2bba4e05, 20 at once: all but `zfs`, `crowd` and four that are long or need Ceph. Two didn't end as expected.
+Then 1,162 ran on 2bba4e05, 20 at once: all but `zfs`, `crowd` and four that are long or need Ceph. Three didn't end as expected.
 
 | Script | Cause | Then |
 |---|---|---|
 | `late-release-ends-a-rotated-hold` | In 2 more runs of 134, the taker froze before the site had heard of the reader, which had joined two seconds earlier. So the site couldn't find the new taker | Its set-up waits until the site knows both |
 | `estimate-counts-zfs-compression` | Its `warm` got nothing for 90 s, probably since the emulator was starved. Not traced | It held in 67 s, against 312 |
+| `moved-evacuated-blocks-evict-others` | `estimate` missed 6.5 MB after the upgrade. [Not traced](suspicions.md#since-protocol-v4) | It held in twelve more runs, at 0f1f8f3a |
 
 Four known issues had no script, and got one each. Those that still have none are matters of time under load, a race in OpenZFS, and a narrow case of a restore.
 
 ## The changed tests
 
-Every change to a script or a Go test between e58bbfc4 and b2be9bfb was read by someone who made none of them. Only the first row below was tried with a planted bug. Each of the 85 deleted scripts is named in the journal.
+Each edit to a line of a script or a Go test between e58bbfc4 and b2be9bfb was read by someone who made none of them. Deleted files were checked by their names. Only the first row below was tried with a planted bug. Each of the 85 deleted scripts is named in the journal.
 
 | Test | Verdict |
 |---|---|

@@ -87,4 +87,5 @@ These were suspected at ca881442 or since, and had no script. Those that have on
 |---|---|
 | A cold read stalls after a cut and a restart of the source | `TestALateDestinationsPinIsHeldAgain` timed out once in mid-tree, on starved cores with the race detector, while the site and the source looked well. Six runs on free cores took 11 to 16 s, and 25 more passed with five at once on three cores. It fits [a session without a sender](bugs/a-store-fetches-nothing-after-an-outage.md), which is fixed |
 | `source-machines/upgraded-place-ends-a-pause` fails in its set-up | [The script's fault](all-scripts-again.md), and mended |
+| Full stores of c593eaaa lose a few hydrated blocks in the upgrade | `upgrade/moved-evacuated-blocks-evict-others` found 6.5 MB missing in one run of 14, on starved cores. Its evacuated files read. It gives the old stores 3 s to end their evictions before it counts, which may have been too little. Not traced |
 | On OpenZFS 2.1, no snapshot is applied after both catalogs are wiped under an evacuated pin | `TestAnEvacuatedPinOutlivesBothCatalogs` failed once on a starved emulator. A second run was stopped after 400 s, in its last snapshot. Not traced |
