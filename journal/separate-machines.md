@@ -8,7 +8,7 @@ All daemons shared one kernel, one boot id and one clock, and the workers never 
 ## The answer
 
 Nothing that was confirmed was lost, in 14 power cuts of builds that sync. The record can see a lost write: without two syncs it fails thousands of times.
-But no run got the judge's `HELD`. One had a stall on an overloaded worker, and two lacked an event that one forgery needs. Both are described below.
+But no run on separate machines got the judge's `HELD`. One had a stall on an overloaded worker, and two lacked an event that one forgery needs. Both are described below.
 
 ## The method
 
@@ -43,7 +43,7 @@ Jobs then lived through these, one after another, while the link lost 2% of its 
 
 All 355,817 calls of 4,915 views were checked against their snapshots, with 728 named pins and 2,289 evacuations, and no check broke. The longest wait that no fault explains was 9 s.
 `verify` found both ends sound. The judge caught all 39 forged stalls, and every forgery but one: writes that go somewhere else than the `DIR` of `--results`.
-The workers never listed that directory from outside a view. They do now, which has been tried only on one machine.
+The workers never listed that directory from outside a view. They do now, which has been tried only with 13 namespaces on one machine. That run held, and all 32 of its forgeries were caught.
 
 ## Can it see a lost write?
 
