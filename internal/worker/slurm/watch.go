@@ -168,9 +168,10 @@ func (r stepReads) check() error {
 		}
 		_, _ = agent.FailedRead(patience, r.cfg, &pb.FailedReadRequest{Use: r.use, Noted: true}) // The agent's wait has a limit.
 	} else if failure == nil && r.batch {
-		text, _ := command(patience, "squeue", "--all", "--local", "--noheader", "--jobs="+r.job, "--Format=JobID: ,RestartCnt: ,admin_comment:"+endOfComment)
+		text, _ := command(patience, "squeue", "--all", "--local", "--noheader", "--jobs="+r.job, "--Format=JobID: ,HetJobID: ,RestartCnt: ,admin_comment:"+endOfComment)
 		for listed := range strings.SplitSeq(text, endOfComment+"\n") {
-			if fields := strings.SplitN(listed, " ", 3); len(fields) == 3 && fields[0] == r.job && strings.Contains(fields[2]+",", failedReadNote+fields[1]+",") {
+			fields := strings.SplitN(listed, " ", 4) // A step of a heterogeneous job leaves its note with its own component.
+			if len(fields) == 4 && (fields[0] == r.job || fields[1] == r.job) && strings.Contains(fields[3]+",", failedReadNote+fields[2]+",") {
 				return errors.New("a read has failed in another step of the job, or an audit has found a file wrong that it may have read")
 			}
 		}
