@@ -176,6 +176,24 @@ A watcher that stays behind would be a process for each job and node, which Slur
 
 Two scripts took a failed `ls` as the sign that a view had been told of an edited file. They now `stat` the file.
 
+### A third independent test
+
+A tester who didn't write them compared these with their versions in b2be9bfb.
+
+| Test | Reading |
+|---|---|
+| `finding-spares-right-snapshots` | As strict. An edited file's listing is right, so it must no longer fail. `stat` opens nothing, and so starts no audit. Both versions took any error, and it now needs `EIO` |
+| `mended-omission-is-still-told` | Stricter: it needs `EIO`, and each earlier `stat` has left the kernel attributes or an absence to expire. It no longer lists a directory with an omitted name, which `writable-view-keeps-a-wrong-absence` does |
+| `lease/wrong_test.go` | Stricter. Each old case is there by name, beside right names in the same directory, listings, restarts and the first limit. Neither version reaches the last limit, past which any finding fails the job |
+
+Jobs failed as they should that had met an omitted write through either hard link, creation, removal, rename, mode, link target or change of type, with the audit made while their agent was dead.
+Layers gave `EIO` in kept, copied and renamed directories. Three things broke:
+
+- **A heterogeneous job completed** after a step of its second component had read a wrong file. The note goes to that component, and the script's end read only the first's. It now reads all. (`components-wrong-read-is-forgotten`)
+- **So does a job of `salloc`**, which has no script's step to read the note. Open: the agent could only cancel the allocation under its user. (`sallocs-wrong-read-is-only-noted`)
+- **A job that read a right file in each of nine directories failed**, since its loader then looked up their wrong neighbours. Three directories, or 40 files in one, passed, and so did nine with `runners = "never"`.
+  Open: the job can use unseen what the loader has put in the kernel's cache. `look-ahead-fails-a-right-job` showed it five times of five, but isn't in `open.txt`, since it needs the loader to be in time.
+
 ## Missing
 
 [The protocol](../docs/formats/command.md) lists the limits. Beyond those: a source of several machines;

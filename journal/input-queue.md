@@ -36,6 +36,10 @@ as with `sbatch --wait`, and both then stood until the time limit. And that rele
 
 So no hold waits for another job. The price is that of e58bbfc4: a user's inputs beyond their room can push each other out before their jobs start. The later rule fetches those again.
 
+A tester who didn't write it compared `TestInputsHaveTheirRoomUntilTheirJobsEnd` with b2be9bfb's. It is as strict, for the new promise: the wait for room became a check that the job isn't held, the rules' lives are checked as before,
+and it now also needs an input without a rule to be hydrated, and safe once room comes. It doesn't check that little of a passed-over input crosses, and some does: 28 of 250 MiB on a 10 Gbit/s link, which was all that a store of 64 MB would take.
+Beside a running job's 12 MiB in that store, no hold lasted over 3 s. Inputs of 12 and 30 MiB were whole, but a later one of 30, and those of 45 and 55, stayed partly cold, and their jobs were told.
+
 ## Figures
 
 btrfs and Slurm 22.05, with a round trip of 60 ms, on six cores of a machine with a load of 75 to 170. Times are from submission to the script's start, with a sweep each second, and the bytes don't compress.

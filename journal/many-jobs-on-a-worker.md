@@ -52,4 +52,7 @@ CPU of the agent and its helpers for each of 24 jobs, less what standing jobs co
 | `run --writable=DIR`, likewise | 546 | 810 | 393 | 426 |
 | `run` | 62 | 56 | 52 | 54 |
 
+A second measurement, of ten jobs each on three busy cores, gave 42 ms alone and 51 beside 200 for `srun`, 262 and 331 with a layer, and 303 and 355 for `run --writable`, or 443 and 534 with a `DIR`.
+Processes that outlived four kinds of jobs got whole reads or errors. After those, and 88 jobs on one pin, 24 at a time, no write was missing, and no view, layer, pin or descriptor was left.
+
 A job that leaves a process still takes the look, and its view ends half a second later. A layer's end still reads the agent's own table once, for its device.

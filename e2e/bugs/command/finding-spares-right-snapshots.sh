@@ -28,7 +28,7 @@ must within 70 fails "$W/wrong/a/many/1500"
 for view in seen unseen; do
 	[ "$(says "$W/$view/a/one/edited")" = 1 ] || bug "a right snapshot gave: $(says "$W/$view/a/one/edited")"
 done
-refused() { ! stat "$W/unseen-wrong/a/one/edited" >/dev/null 2>&1; } # A read would start an audit by itself.
+refused() { stat "$W/unseen-wrong/a/one/edited" 2>&1 | grep -q 'Input/output error'; } # A read would start an audit by itself.
 within 70 refused || bug "a wrong snapshot that was out of sight was never looked at"
 [ "$(says "$W/unseen-wrong/a/right")" = 1 ] || bug "its right file gave: $(says "$W/unseen-wrong/a/right")"
 held "only the wrong snapshots gave errors"
