@@ -45,6 +45,7 @@ Each file here records one design decision: the problem, the options with their 
 | [fresh](fresh.md) | A job waits for a snapshot from after its request, by the order of calls |
 | [evacuation](evacuation.md) | Which holds are evacuated, and when the source measures again |
 | [room-for-evacuation](room-for-evacuation.md) | An endangered pin gets one whole copy before any second |
+| [witnessed-tries](witnessed-tries.md) | A try at evacuation is marked, and waits for one witness before the pin changes |
 | [range-labels](range-labels.md) | A diff is searched once, and a block labelled by its range of snapshots |
 | [echoes](echoes.md) | Evacuated versions share their equal blocks |
 | [retention-at-size](retention-at-size.md) | A faster search, which holds go, the soak and an outage's resync |
@@ -118,6 +119,7 @@ Each file here records one design decision: the problem, the options with their 
 | [look-ahead](look-ahead.md) | A view fetches a subtree once it has waited about as long as that would take |
 | [plans](plans.md) | One plan for each subtree, on a catalog node; why `warm` and `keep` keep their loops |
 | [plans-in-turn](plans-in-turn.md), [one-front-takes](one-front-takes.md) | Large plans take turns, and one front takes a region |
+| [starts-before-data](starts-before-data.md) | What Similar wastes; look-ahead on a ready job's data gives way to starts |
 | [wake-ups](wake-ups.md) | Where a mount's CPU goes; a loader shares a core with its answers |
 | [crowds](crowds.md) | Joints return, stores have few seats, and a popular file has one tree |
 | [floor-of-a-mount](floor-of-a-mount.md) | A follower's profile beside its floor, and why its round trips stay |
@@ -187,11 +189,15 @@ Each file here records one design decision: the problem, the options with their 
 | [burst-rules](burst-rules.md), [burst-trials](burst-trials.md) | How the benchmark is read, and how each run starts alike |
 | [simulator](simulator.md) | What the simulator models, and how near it comes |
 | [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [with plans](where-the-time-goes-with-plans.md), [with turns](where-the-time-goes-with-turns.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
+| [the-first-through](the-first-through.md) | Why the storm's first workers are through so late: the cores, not the front |
 | [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
 | [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |
 | [baseline](baseline.md), [first-release-figures](first-release-figures.md), [cost-of-the-fixes](cost-of-the-fixes.md), [peers](peers.md) | Earlier releases' figures, and the peers' |
 | [promise-check](promise-check.md), [promise-record](promise-record.md) | Clients record, and a judge checks afterwards |
+| [promises-with-all-features](promises-with-all-features.md) | The promises that their page lacked, and the record with the features in use together |
+| [separate-machines](separate-machines.md) | Power cuts and other faults, with a machine for each role |
 | [manual-against-promises](manual-against-promises.md), [remedies-followed](remedies-followed.md), [upstream-check](upstream-check.md) | The manual against the program, and the code against what it relies on |
+| [all-scripts-again](all-scripts-again.md) | The runs of `e2e/bugs` after the redesigns, and why some scripts failed |
 | [flaky-tests](flaky-tests.md) | Why tests failed by chance |
 | [starved-tests](starved-tests.md) | What a starved machine showed in the product |
 | [ci-in-half-an-hour](ci-in-half-an-hour.md) | Which tests have the race detector, and why all run in memory |
