@@ -29,3 +29,16 @@ No record may be written between a restart and the answer of most witnesses. An 
 come back from images made before that restart, and the pin no longer fits, it can still lose its copy. Waiting would lose it in more cases: a try that isn't recorded is given back as soon as the next lacks room.
 
 The marks are of the old kind, under the old prefix, and `unwitnessed/tried` of an earlier build counts as one.
+
+## A review of the rewritten test
+
+A second reader broke the code in several ways, and ran `TestARescueGivesUpATryFromBeforeARestartOnlyIfThatWasNoRestore` on each. **It is stricter than before, but had dropped the restore whose witness answers.**
+In its one case with an image, the witness that knew stayed down, so nothing checked that a later revision raises a doubt. The earlier case is back, and has a twin with an image.
+
+| Broken | The case that fails |
+|---|---|
+| No restart is ever proven | A restart |
+| Most witnesses prove a restart, in place of all | An image, with the witness that knows down |
+| A mark that is left is ignored, or the change waits for no witness | An image from while the change waits |
+| `doubtTries` does nothing | Only the new one: an image whose witness answers |
+| `vouch` ignores `fromBackup` and dropped voters | None. These histories raise the doubt by other ways too, and none retires a voter |

@@ -108,6 +108,21 @@ func TestARescueGivesUpATryFromBeforeARestartOnlyIfThatWasNoRestore(t *testing.T
 		spared bool
 	}{
 		"a restart": {stores: 1, history: func(_ *testing.T, n *testNode, _ []*testStore, _ []*pb.Pin) { n.stop() }},
+		"a backup from before a first copy": {stores: 1, spared: true,
+			history: func(t *testing.T, n *testNode, _ []*testStore, try []*pb.Pin) {
+				restore := n.backUpRunning()
+				n.awaitVouchedForTries()
+				require.NoError(t, settle(func() error { return n.NoteFirstCopies(n.c.ctx, try) }))
+				restore()
+				n.stop()
+			}},
+		"an image from before a first copy, whose witness answers": {stores: 1, spared: true,
+			history: func(t *testing.T, n *testNode, _ []*testStore, try []*pb.Pin) {
+				image := quorumtest.Image(t, n.cfg.Node.Dir)
+				require.NoError(t, settle(func() error { return n.NoteFirstCopies(n.c.ctx, try) }))
+				n.wipe()
+				require.NoError(t, os.CopyFS(n.cfg.Node.Dir, os.DirFS(image)))
+			}},
 		"an image from before a first copy that one witness knows of": {stores: 3, spared: true,
 			history: func(t *testing.T, n *testNode, stores []*testStore, try []*pb.Pin) {
 				image := quorumtest.Image(t, n.cfg.Node.Dir)
