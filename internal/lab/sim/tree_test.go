@@ -28,6 +28,8 @@ func (r rig) layOut(build func(madeTree)) {
 			t.paginate(e.Ino)
 		}
 	}
+	r.wan.mu.Lock()
+	defer r.wan.mu.Unlock()
 	r.files, r.wan.files = t.namespace, t.namespace
 }
 
