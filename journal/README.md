@@ -188,7 +188,7 @@ Each file here records one design decision: the problem, the options with their 
 | [synthetic-model](synthetic-model.md) | A namespace with a history and no state |
 | [burst-rules](burst-rules.md), [burst-trials](burst-trials.md) | How the benchmark is read, and how each run starts alike |
 | [simulator](simulator.md) | What the simulator models, and how near it comes |
-| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [with plans](where-the-time-goes-with-plans.md), [with turns](where-the-time-goes-with-turns.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
+| [where-the-time-goes-e58bbfc4](where-the-time-goes-e58bbfc4.md), [with loaders](where-the-time-goes-with-loaders.md), [with plans](where-the-time-goes-with-plans.md), [with turns](where-the-time-goes-with-turns.md), [at the end](where-the-time-goes-at-the-end.md), [burst-timelines](burst-timelines.md) | The full storm: its limit, phases and tail |
 | [the-first-through](the-first-through.md) | Why the storm's first workers are through so late: the cores, not the front |
 | [storm](storm.md), [one-machine-starts](one-machine-starts.md), [streams](streams.md) | Timelines, rooflines and attempts |
 | [slowest-requests](slowest-requests.md), [soak](soak.md), [levelling-off](levelling-off.md) | One fault at a time; a full link for half an hour; thousands of snapshots |

@@ -204,3 +204,9 @@ One such run on saturated cores broke it 16 times, with stalls of up to 21 s. It
 
 That is starvation. On two cores the median view took 11.6 s before the first fault, 10.7 s over the whole saturated time, and 2.5 s once the cores had room. The two late ones began among some twenty other starts,
 while pins were made and the median read took 31 ms. Two listings of 8 and 12 s came just after a voter's restart. They may be timeouts that the lag had stretched, which wasn't traced. Neither run logged a data race.
+
+## A verdict that came after the stall
+
+`TestReadsGoRoundADiskThatStalls` failed once under `-race`: the store had no problem, and then refused a read since its disk lagged. A disk lags once its writes have waited four times as long as its peers' for 3 s.
+That usually comes before the 6 s at which it is stuck. But the peers' own wait was 0.9 s, so the proof was complete only with the stall's last tick, which is judged up to 250 ms after the write returns.
+The verdict was right, and the test had taken one look without problems for the end. It now allows that one refusal if the store's report names it too, and then demands the same recovery and read.

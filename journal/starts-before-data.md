@@ -48,3 +48,5 @@ With `Coarse` 10 that fell from 13,300 to 9,000, and the bytes that it sent from
 - **Ready jobs take two fifths of the link** from first reads after 30 s, when streams' floor rises. In the simulator they pulled 4.8 GB beside 6.3 of first reads.
 - **A taker still takes twice what it reads, and a copy costs the stores what it did.** Only another environment's list could tell which half is read.
 - **On full cores a front waits for the scheduler** at each file, and passed as few as 40 a second.
+
+**The full storm showed no gain from any of this**, and perhaps a worse tail: see [the last table](where-the-time-goes-at-the-end.md#similar).

@@ -33,7 +33,16 @@ func TestReadsGoRoundADiskThatStalls(t *testing.T) {
 	assert.Contains(t, fmt.Sprint(n.Report().Problems), "has been stuck")
 
 	resume()
-	r.eventually("the store to be well", func() bool { return len(n.Report().Problems) == 0 })
-	_, err := n.readFrom(r.ctx, waited, "job", mixed())
+	readOnceWell := func() error {
+		r.eventually("the store to be well", func() bool { return len(n.Report().Problems) == 0 })
+		_, err := n.readFrom(r.ctx, waited, "job", mixed())
+		return err
+	}
+	err := readOnceWell()
+	if err != nil { // A disk is judged at intervals, so the verdict on a stall can come just after its end.
+		assert.ErrorContains(t, err, "lags the others")
+		assert.Contains(t, fmt.Sprint(n.Report().Problems), "lags the others")
+		err = readOnceWell()
+	}
 	assert.NoError(t, err)
 }
