@@ -12,7 +12,7 @@ But no run on separate machines got the judge's `HELD`. One had a stall on an ov
 
 ## The method
 
-[`record apart`](../e2e/record/README.md#on-separate-machines) gives each machine a fixed part, and merges their records for the usual judge. The machines were virtual, with cores of varying speed.
+`record apart` (`e2e/record/README.md`) gives each machine a fixed part, and merges their records for the usual judge. The machines were virtual, with cores of varying speed.
 The link had a round trip of 40 ms. The disks of stores and catalog nodes were capped at 1,000 operations a second, so a sync took about 10 ms. A cut drops what ext4 hasn't synced.
 The source's btrfs was an image on such a disk. A file that is written every 20 ms without a sync showed that each of the 41 cuts of a machine in the main run dropped writes, on that btrfs too. Each life got a new boot id.
 
