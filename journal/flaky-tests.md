@@ -210,3 +210,9 @@ while pins were made and the median read took 31 ms. Two listings of 8 and 12 s 
 `TestReadsGoRoundADiskThatStalls` failed once under `-race`: the store had no problem, and then refused a read since its disk lagged. A disk lags once its writes have waited four times as long as its peers' for 3 s.
 That usually comes before the 6 s at which it is stuck. But the peers' own wait was 0.9 s, so the proof was complete only with the stall's last tick, which is judged up to 250 ms after the write returns.
 The verdict was right, and the test had taken one look without problems for the end. It now allows that one refusal if the store's report names it too, and then demands the same recovery and read.
+
+A second reader found the old test wrong, and that the new one misses only a single unjustified verdict after a recovery. That reader also checked, without running them:
+
+- **The record.** Reading the truth from a clone commits the source's btrfs, which could hide a missing sync there at a power cut. The new forgery of a view no longer proves that guests are checked.
+  `record apart` no longer tests recovery under new load, which is where `no-stall` once broke: the old order was harsh, and not wrong.
+- **Five [changed scripts](all-scripts-again.md)** are as strict or stricter. But the new set-up of `late-release-ends-a-rotated-hold` steps round a real window, which is now a known issue.
